@@ -16,9 +16,9 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/chunk"
 )
 
-// damageMetadata inverts a bit in the last block of each table that ends with the checkpoint metadata of shard 0.
+// damageMetadata inverts a bit in the block with the first copy of the checkpoint metadata of shard 0, in each table that ends with the second.
 func (f *damageFixture) damageMetadata(t *testing.T) {
-	metadataKeySuffix := []byte{0, 0, 0, 0, chunk.RecordSpace + 1}
+	metadataKeySuffix := []byte{0, 0, 0, 0, chunk.RecordSpace + 1, 2}
 	paths, err := filepath.Glob(filepath.Join(f.GetNodeDirectory(1), tablePattern))
 	require.NoError(t, err)
 	for _, path := range paths {
@@ -33,7 +33,10 @@ func (f *damageFixture) damageMetadata(t *testing.T) {
 		iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 		require.NoError(t, err)
 		if last := iterator.Last(); last != nil && bytes.Equal(last.K.UserKey[1:], metadataKeySuffix) {
-			content[layout.Data[len(layout.Data)-1].Offset] ^= 1
+			copyOffset := layout.Data[len(layout.Data)-1].Offset
+			metadata, _, err := last.Value(nil)
+			require.NoError(t, err)
+			content[bytes.LastIndex(content[:copyOffset], metadata)] ^= 1
 			require.NoError(t, os.WriteFile(path, content, 0o600))
 		}
 		require.NoError(t, iterator.Close())

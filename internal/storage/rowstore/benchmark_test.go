@@ -151,7 +151,7 @@ func BenchmarkCacheMiss(b *testing.B) {
 		opened := node.replicas[shard].(*replica)
 		node.pendingReads++
 		// The result of a read with an old generation is not cached.
-		opened.handle.queueRead(diskRead{replica: opened, key: string(node.makeKey(shard, rand.IntN(rowsPerShard))), done: completeRead})
+		opened.handle.submitRead(&diskRead{replica: opened, key: string(node.makeKey(shard, rand.IntN(rowsPerShard))), done: completeRead})
 		node.RunUntil(func() bool { return node.pendingReads < maxPendingReads })
 	}
 	node.reportAndClose(b, startCPUTime)

@@ -1,103 +1,158 @@
 package rowstore
 
-import "github.com/edgechase/edgechase/internal/base/model"
+import (
+	"math"
+	"sync/atomic"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
 
 const (
-	// maxReplicaCacheBytes bounds the time for which the growth of one table blocks an event loop.
-	maxReplicaCacheBytes = 64 << 20
-	// shrinkStepBytes bounds the time for which a lower limit does.
-	shrinkStepBytes = 32 << 10
+	// A round of evictions examines the oldest 1/evictionDivisor of each cache.
+	evictionDivisor = 256
+	// evictionStepBytes bounds the time for which a round blocks an event loop.
+	evictionStepBytes = 64 << 10
+	// If the rounds let the caches exceed their limit by 1/overshootDivisor, each insertion evicts from its own cache.
+	overshootDivisor = 32
 )
+
+// cacheBudget makes the caches of all replicas one cache with second-chance replacement, although each belongs to its loop.
+// While their sum exceeds the limit, all advance by the same fraction of their size. So an entry stays
+// equally long in each of them, and a busy shard takes the memory of idle ones.
+type cacheBudget struct {
+	maxBytes int64
+	// usedBytes counts rows and key indexes, and indexBytes the latter.
+	usedBytes, indexBytes atomic.Int64
+	cacheCount            atomic.Int64
+	// evictingCount is the number of handles that have not finished the current round.
+	evictingCount atomic.Int64
+}
+
+// getFreeIndexBytes lets the indexes displace most rows, because they save a read with a hundredth of the memory.
+func (b *cacheBudget) getFreeIndexBytes() int { return int(b.maxBytes/8*7 - b.indexBytes.Load()) }
+
+// getPreloadBytes returns an equal share of the limit. A new leader's rows are as likely to be read as those that they displace.
+func (b *cacheBudget) getPreloadBytes() int { return int(b.maxBytes / max(b.cacheCount.Load(), 1)) }
 
 // rowCache holds recently used rows. Only a replica that serves reads has one.
 // Every write passes through it, so it is never stale.
 type rowCache struct {
-	rows table
-	// filter has all keys of the replica, so most reads of absent rows need no I/O.
-	filter  bloomFilter
+	rows    table
 	preload preloadState
 	// wasRead reports a read since the last checkpoint.
 	wasRead bool
-	// reportedBytes is this cache's part of Store.usedCacheBytes.
-	reportedBytes int
+	// reportedBytes and indexBytes are this cache's parts of the cacheBudget.
+	reportedBytes, indexBytes int
+	// dueBytes is what the current round has yet to examine.
+	dueBytes int
 }
 
-func (c *rowCache) getRow(hash uint64, key []byte) (value model.Value, isFound bool) {
-	value, isFound = c.rows.getRow(hash, key)
-	return value, isFound || c.filter.isAbsent(hash)
-}
-
-func (c *rowCache) getMemoryBytes() int { return c.rows.getMemoryBytes() + c.filter.getMemoryBytes() }
+func (c *rowCache) getMemoryBytes() int { return c.rows.getMemoryBytes() + c.indexBytes }
 
 func (r *replica) cacheRow(hash uint64, key []byte, value model.Value) {
-	if addedBytes := r.cache.rows.putRow(hash, key, value); addedBytes > 0 {
-		r.evictRows(2 * addedBytes)
+	addedBytes := r.cache.rows.putRow(hash, key, value)
+	if addedBytes == 0 {
+		return
 	}
-}
-
-// evictRows frees up to about targetBytes if the cache exceeds its limit.
-func (r *replica) evictRows(targetBytes int) {
-	cache, maxBytes := r.cache, r.store.getReplicaCacheBytes()
-	if cache.filter.getMemoryBytes() > maxBytes/2 {
-		cache.filter = bloomFilter{}
+	budget, maxBytes := &r.store.caches, math.MaxInt
+	if budget.usedBytes.Load() > budget.maxBytes+budget.maxBytes/overshootDivisor {
+		maxBytes = 0
 	}
-	if cache.rows.reclaim(maxBytes-cache.filter.getMemoryBytes(), targetBytes) {
+	if r.cache.rows.reclaim(maxBytes, 2*addedBytes) {
 		r.cacheEpoch++
 	}
-	if change := cache.getMemoryBytes() - cache.reportedBytes; max(change, -change) > maxPageBytes {
-		cache.reportedBytes += change
-		r.store.usedCacheBytes.Add(int64(change))
+	// Loops would contend for the counter if they reported every row.
+	if change := r.cache.getMemoryBytes() - r.cache.reportedBytes; max(change, -change) > min(maxPageBytes, int(budget.maxBytes>>12)) {
+		r.reportCacheBytes()
+		r.store.startEvictions()
 	}
 }
 
-// setCache creates or drops the replica's cache, and divides the memory equally among all caches.
+func (r *replica) reportCacheBytes() {
+	change := r.cache.getMemoryBytes() - r.cache.reportedBytes
+	r.cache.reportedBytes += change
+	r.store.caches.usedBytes.Add(int64(change))
+}
+
+func (r *replica) reportIndexBytes(byteCount int) {
+	r.store.caches.indexBytes.Add(int64(byteCount - r.cache.indexBytes))
+	r.cache.indexBytes = byteCount
+	r.reportCacheBytes()
+	r.store.startEvictions()
+}
+
+// setCache creates or drops the replica's cache and key index.
 func (r *replica) setCache(cache *rowCache) {
 	if r.cache == cache {
 		return
 	}
-	store := r.store
-	if r.cache != nil {
-		store.usedCacheBytes.Add(-int64(r.cache.reportedBytes))
+	if budget := &r.store.caches; cache == nil {
+		budget.usedBytes.Add(-int64(r.cache.reportedBytes))
+		budget.indexBytes.Add(-int64(r.cache.indexBytes))
+		budget.cacheCount.Add(-1)
+		r.index.Store(nil)
+	} else {
+		budget.cacheCount.Add(1)
+		r.index.Store(newKeyIndex())
 	}
 	r.cache = cache
 	r.cacheEpoch++
-	store.mutex.Lock()
-	if cache == nil {
-		store.cacheCount--
-	} else {
-		store.cacheCount++
+}
+
+// startEvictions begins a round on all loops if the caches exceed their limit, and none is in progress.
+func (s *Store) startEvictions() {
+	budget := &s.caches
+	if budget.usedBytes.Load() <= budget.maxBytes || !budget.evictingCount.CompareAndSwap(0, 1) {
+		return
 	}
-	store.replicaCacheBytes.Store(min(store.rowCacheBytes/max(store.cacheCount, 1), maxReplicaCacheBytes))
-	handles := store.handles
-	store.mutex.Unlock()
+	s.mutex.Lock()
+	handles := s.handles
+	s.mutex.Unlock()
+	budget.evictingCount.Store(int64(len(handles)))
+	var hasRows atomic.Bool
 	for _, notified := range handles {
-		notified.scheduleShrink()
-	}
-}
-
-// scheduleShrink may be called on any goroutine.
-func (h *handle) scheduleShrink() {
-	if h.isShrinkScheduled.CompareAndSwap(false, true) {
-		h.runOffLoop(func() error { return nil }, h.shrinkCaches)
-	}
-}
-
-// shrinkCaches applies a lower limit in steps, to idle replicas too.
-func (h *handle) shrinkCaches() {
-	h.isShrinkScheduled.Store(false)
-	for _, opened := range h.replicas {
-		if cache := opened.cache; cache != nil {
-			oldBytes := cache.getMemoryBytes()
-			opened.evictRows(shrinkStepBytes)
-			if cache.getMemoryBytes() < oldBytes {
-				h.scheduleShrink()
-				return
+		notified.postLater(func() {
+			var due []*replica
+			for _, opened := range notified.replicas {
+				if cache := opened.cache; cache != nil && cache.rows.usedBytes > 0 {
+					cache.dueBytes, due = cache.dueBytes+cache.rows.usedBytes/evictionDivisor+1, append(due, opened)
+					hasRows.Store(true)
+				}
 			}
+			notified.evictRows(due, &hasRows)
+		})
+	}
+}
+
+// evictRows continues a round for the replicas in due. Without hasRows on any loop, another round would be futile.
+func (h *handle) evictRows(due []*replica, hasRows *atomic.Bool) {
+	for stepBytes := evictionStepBytes; len(due) > 0; due = due[1:] {
+		evicting := due[0]
+		cache := evicting.cache
+		if cache == nil {
+			continue
+		}
+		for cache.dueBytes > 0 && cache.rows.usedBytes > 0 && stepBytes > 0 {
+			oldBytes := cache.rows.usedBytes
+			movedBytes, isEvicted := cache.rows.recycleOldest(true)
+			if isEvicted {
+				evicting.cacheEpoch++
+			}
+			examinedBytes := max(movedBytes, oldBytes-cache.rows.usedBytes)
+			cache.dueBytes, stepBytes = cache.dueBytes-examinedBytes, stepBytes-examinedBytes
+		}
+		if evicting.reportCacheBytes(); stepBytes <= 0 {
+			h.postLater(func() { h.evictRows(due, hasRows) })
+			return
 		}
 	}
+	if h.store.caches.evictingCount.Add(-1) == 0 && hasRows.Load() {
+		h.store.startEvictions()
+	}
 }
 
-// GetCacheBytes returns the approximate size of the row caches and key filters on the Go heap.
-func (s *Store) GetCacheBytes() int64 { return s.usedCacheBytes.Load() }
+// postLater runs task on the loop. Unlike post, it may be called on any loop.
+func (h *handle) postLater(task func()) { h.runOffLoop(func() error { return nil }, task) }
 
-func (s *Store) getReplicaCacheBytes() int { return int(s.replicaCacheBytes.Load()) }
+// GetCacheBytes returns the approximate size of the row caches and key indexes on the Go heap.
+func (s *Store) GetCacheBytes() int64 { return s.caches.usedBytes.Load() }

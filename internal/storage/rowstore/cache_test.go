@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage"
 )
 
 func TestCachesOfIdleReplicasShrinkToShareTheLimit(t *testing.T) {
@@ -35,6 +36,36 @@ func TestCachesOfIdleReplicasShrinkToShareTheLimit(t *testing.T) {
 		return int64(cacheBytes) <= options.CacheBytes
 	})
 	require.NoError(t, store.shared.Close())
+}
+
+func TestBusyShardTakesTheWholeCacheButNotRowsThatAreRead(t *testing.T) {
+	t.Parallel()
+	const hotRowCount, valueBytes = 100, 10_000
+	options := makeOptions(t)
+	options.CacheBytes = 96 << 20
+	store := openTestStore(t, options, vfs.NewMem())
+	defer func() { require.NoError(t, store.shared.Close()) }()
+	idle, _ := store.OpenReplica(0)
+	busy, _ := store.shared.NewHandle(store.Post).OpenReplica(1)
+	budget := &store.shared.caches
+	cacheRows := func(target storage.Replica, firstNumber, count int) {
+		target.ReadCached("creates the cache")
+		for number := range count {
+			key := fmt.Append(nil, firstNumber+number)
+			target.(*replica).cacheRow(hashKey(key), key, model.Value{Data: make([]byte, valueBytes), Exists: true})
+		}
+		store.RunUntil(func() bool { return budget.evictingCount.Load() == 0 })
+	}
+	cacheRows(idle, 0, 8000)
+	for step := range 600 {
+		for number := range hotRowCount {
+			_, isCached := idle.ReadCached(strconv.Itoa(number))
+			require.True(t, isCached, "step %d, row %d", step, number)
+		}
+		cacheRows(busy, step*50, 50)
+		require.LessOrEqual(t, budget.usedBytes.Load(), budget.maxBytes)
+	}
+	require.Greater(t, int64(busy.(*replica).cache.getMemoryBytes()), budget.maxBytes*9/10)
 }
 
 func TestKeyFilterAnswersAbsentRowsAndHidesNone(t *testing.T) {
@@ -88,7 +119,7 @@ func TestPreloadCachesRowsWithoutOverridingWrites(t *testing.T) {
 		actual, isCached := opened.ReadCached(key)
 		require.True(t, isCached, key)
 		require.Equal(t, value, string(actual.Data), key)
-		require.False(t, opened.(*replica).cache.filter.isAbsent(hashKey([]byte(key))), key)
+		require.False(t, opened.(*replica).index.Load().isAbsent(hashKey([]byte(key)), []byte(key)), key)
 	}
 	require.NoError(t, store.shared.Close())
 }

@@ -43,8 +43,8 @@ type commit struct {
 	// valueFiles and sweep replace those of the shard once the commit is durable.
 	valueFiles []valuefile.Info
 	sweep      sweep
-	// storedMetadata is the value in metadataSpace.
-	storedMetadata []byte
+	// pointers has the key and the stored form of each value that the checkpoint has put into a value file.
+	pointers arena
 }
 
 func (s *Store) queueCommit(next *commit) {
@@ -91,10 +91,9 @@ func (s *Store) finishGroup(group []*commit) error {
 		return err
 	}
 	s.sampleMetrics()
-	locations := locateMetadata(s.database)
 	for _, member := range group {
-		if location, isFound := locations[member.replica.shard]; isFound {
-			s.writeMetadataMirror(member.replica.shard, metadataMirror{value: member.storedMetadata, location: location})
+		if member.layer != nil {
+			member.replica.index.Load().addCheckpoint(indexUpdate{rows: &member.layer.rows.arena, pointers: &member.pointers})
 		}
 		s.getShardValues(member.replica.shard).sweep = member.sweep
 		if err := s.values.removeFiles(member.replica.shard, member.valueFiles); err != nil {
@@ -112,7 +111,8 @@ func (s *Store) getShardValues(shard model.ShardID) *shardValues {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.shardValues[shard] == nil {
-		s.shardValues[shard] = &shardValues{appender: valueAppender{store: s, shard: shard, category: checkpointCategory}}
+		empty := valueAppender{store: s, shard: shard, category: checkpointCategory}
+		s.shardValues[shard] = &shardValues{appender: empty, relocator: empty}
 	}
 	return s.shardValues[shard]
 }
@@ -135,13 +135,6 @@ func (s *Store) advanceCommits(completedCount int) (group []*commit) {
 }
 
 func (s *Store) ingestGroup(group []*commit) error {
-	var shards []model.ShardID
-	for _, member := range group {
-		shards = append(shards, member.replica.shard)
-	}
-	if err := s.removeMetadataMirrors(shards); err != nil {
-		return err
-	}
 	if group[0].layer == nil {
 		return s.ingestImport(group[0])
 	}
@@ -219,7 +212,7 @@ func (s *Store) stageCheckpoint(staged *commit, isExtended bool) error {
 		err = writer.writeLayer(staged.layer, collector, records)
 	}
 	valueFiles, valueError := collector.finish()
-	staged.valueFiles, staged.sweep = valueFiles, collector.sweep
+	staged.valueFiles, staged.sweep, staged.pointers = valueFiles, collector.sweep, collector.pointers
 	err = errors.Join(err, valueError, rows.writer.Close(), staged.finishFile(records))
 	if err == nil && staged.layer.rows.entryCount == 0 && collector.relocatedBytes == 0 {
 		staged.stagedPaths = staged.stagedPaths[1:]
@@ -234,14 +227,14 @@ func (c *commit) finishFile(file *stagedFile) error {
 	if c.layer != nil && c.replica.store.values.isUnconverted(c.replica.shard) {
 		version = mixedVersion
 	}
-	c.storedMetadata = shardMetadata{version: version, commitNumber: c.number, valueFiles: c.valueFiles, replica: c.metadata}.encode()
-	return errors.Join(file.writer.Set(makeKey(c.replica.shard, metadataSpace, nil), c.storedMetadata), file.writer.Close())
+	metadata := shardMetadata{version: version, commitNumber: c.number, valueFiles: c.valueFiles, sweep: c.sweep, replica: c.metadata}
+	return errors.Join(file.writeMetadata(c.replica.shard, metadata), file.writer.Close())
 }
 
 func (s *Store) ingestImport(imported *commit) error {
 	source := imported.source
 	s.resources.Delete(source)
-	if err := errors.Join(source.prepareFile(), source.finishValueFile(), s.getShardValues(imported.replica.shard).appender.closeHead()); err != nil {
+	if err := errors.Join(source.prepareFile(), source.finishValueFile(), s.getShardValues(imported.replica.shard).closeHeads()); err != nil {
 		return err
 	}
 	imported.valueFiles = source.valueFiles

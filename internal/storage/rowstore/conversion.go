@@ -69,7 +69,7 @@ func (c *conversion) convertShard(shard model.ShardID, metadata shardMetadata) e
 	previousCount := len(c.ambiguousRows)
 	err = c.stageRows(file, shard, metadata)
 	metadata.version = metadataVersion
-	err = errors.Join(err, file.writer.Set(makeKey(shard, metadataSpace, nil), metadata.encode()), file.writer.Close())
+	err = errors.Join(err, file.writeMetadata(shard, metadata), file.writer.Close())
 	if err != nil || len(c.ambiguousRows) > previousCount {
 		return errors.Join(err, c.store.pebbleOptions.FS.Remove(file.path))
 	}
@@ -83,7 +83,7 @@ func (c *conversion) stageRows(file *stagedFile, shard model.ShardID, metadata s
 	rows, _ := c.store.database.NewIter(&pebble.IterOptions{ // It has no failure.
 		LowerBound: makeKey(shard, chunk.RowSpace, nil), UpperBound: makeKey(shard, chunk.RecordSpace, nil),
 	})
-	reader := c.store.values.newReader(shard)
+	reader := &valuefile.Reader{OpenFile: c.store.values.makeOpener(shard, false)}
 	for rows.First(); err == nil && rows.Valid(); rows.Next() {
 		var stored []byte
 		if stored, err = rows.ValueAndErr(); !valuefile.HasMarker(stored) {
@@ -101,7 +101,7 @@ func (c *conversion) stageRows(file *stagedFile, shard model.ShardID, metadata s
 			err = file.writer.Set(rows.Key(), valuefile.EscapeValue(stored))
 		}
 	}
-	return cmp.Or(err, rows.Close(), reader.Close())
+	return cmp.Or(err, rows.Close())
 }
 
 // lookUpDecision records key as ambiguous unless it has exactly one decision.

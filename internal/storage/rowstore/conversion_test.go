@@ -88,7 +88,7 @@ func TestDamageDefersConversionWithoutWrongValues(t *testing.T) {
 	storagetest.FlipBitInMatch(t, filepath.Join(rows.options.Directory, "*.values"), rows.expected["row000000"])
 	rows.restartStore()
 	require.Equal(t, rows.expected["row000099"], rows.ReadRow(rows.replica, "row000099").Data)
-	_, err := (&rowReader{store: rows.shared}).readRow(0, "tagged")
+	_, err := (&rowReader{store: rows.shared}).readRow(rows.replica.(*replica), "tagged")
 	require.ErrorContains(t, err, `"tagged"`)
 	require.Equal(t, storage.DamagePartial, rows.replica.GetDamage())
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
@@ -32,9 +31,7 @@ func TestValueFilesFromBeforeADamagedTableAreCollected(t *testing.T) {
 	rows.overwriteRows(rowCount, 100)
 	require.Equal(t, storage.DamagePartial, rows.replica.GetDamage())
 	paths := rows.listPaths()
-	knownissue.ExpectFailure(t, "A damaged table of rows in a sole copy", func(t require.TestingT) {
-		for _, path := range earlierPaths {
-			require.NotContains(t, paths, path)
-		}
-	})
+	for _, path := range earlierPaths {
+		require.NotContains(t, paths, path)
+	}
 }

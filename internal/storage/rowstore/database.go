@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,6 +16,12 @@ import (
 const (
 	// compactionDepth is the number of checkpoints of one shard in level 0 at which it is due for compaction.
 	compactionDepth = 6
+	tableBlockBytes = 4 << 10
+
+	// The levels grow from about the size of one shard's due checkpoints to that of the store, by at most levelMultiplier
+	// each. So a row is rewritten a logarithmic number of times, however the writes are spread over the shards.
+	// A larger base level would be rewritten whole by each compaction of a busy shard. See journal/large-shards.md.
+	baseLevelBytes, levelMultiplier = 1 << 20, 8
 
 	checkpointCategory vfs.DiskWriteCategory = "checkpoint"
 	importCategory     vfs.DiskWriteCategory = "import"
@@ -44,7 +51,7 @@ func (s *Store) makePebbleOptions(fileSystem vfs.FS) *pebble.Options {
 			BackgroundError: s.handleBackgroundError,
 			DataCorruption:  s.handleCorruption,
 		},
-		CacheSize:    max(s.options.CacheBytes-s.rowCacheBytes, 1<<20),
+		CacheSize:    max(s.options.CacheBytes-s.caches.maxBytes, 1<<20),
 		DisableWAL:   true,
 		MemTableSize: 64 << 10,
 		MaxOpenFiles: computeMaxOpenTables(),
@@ -54,14 +61,21 @@ func (s *Store) makePebbleOptions(fileSystem vfs.FS) *pebble.Options {
 		L0CompactionThreshold:      2 * compactionDepth,
 		L0StopWritesThreshold:      1000,
 		L0CompactionFileThreshold:  6000,
-		LBaseMaxBytes:              512 << 20,
+		LBaseMaxBytes:              baseLevelBytes,
 		CompactionConcurrencyRange: s.getCompactionConcurrency,
 	}
-	options.TargetFileSizes[0] = 4 << 20
+	// The sizes are for level 0, the base level and those below it. Small tables keep each compaction short.
+	options.TargetFileSizes = [...]int64{4 << 20, 2 << 20, 2 << 20, 4 << 20, 8 << 20, 16 << 20, 32 << 20}
+	// Pebble announces its sequential reads with Prefetch, which the scheduler implements.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	options.Levels[0] = pebble.LevelOptions{
+		BlockSize:    tableBlockBytes,
 		FilterPolicy: bloom.FilterPolicy(10),
 		Compression:  func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy // Pebble reads no filter of the last level.
+	options.Experimental.LevelMultiplier = levelMultiplier
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.FileCacheShards = 2
 	options.Experimental.SpanPolicyFunc = endOutputAtShardBoundary

@@ -1,6 +1,9 @@
 package rowstore
 
-import "math/bits"
+import (
+	"math/bits"
+	"sync/atomic"
+)
 
 const (
 	// keysPerWord at capacity gives about 0.5% false positives.
@@ -8,43 +11,27 @@ const (
 	minFilterCapacity = 1 << 12
 )
 
-// bloomFilter is a Bloom filter that touches one word per key. The zero value contains every key.
-type bloomFilter struct {
-	words    []uint64
-	keyCount int
+// bloomFilter is a Bloom filter that touches one word per key. It has one writer at a time, and any number of readers.
+type bloomFilter []atomic.Uint64
+
+// computeFilterWords returns the size of a filter for keyCount keys.
+func computeFilterWords(keyCount int) int { return max(keyCount, minFilterCapacity) / keysPerWord }
+
+func (f bloomFilter) findBits(hash uint64) (word *atomic.Uint64, mask uint64) {
+	index, _ := bits.Mul64(hash, uint64(len(f)))
+	return &f[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
 }
 
-// computeFilterWords returns the size of a filter that is full once keyCount has doubled.
-func computeFilterWords(keyCount int) int { return max(2*keyCount, minFilterCapacity) / keysPerWord }
-
-// computeFilterKeyCount is the inverse of computeFilterWords, for a filter of sizeBytes.
-func computeFilterKeyCount(sizeBytes int) int { return sizeBytes / 8 * keysPerWord / 2 }
-
-func (f *bloomFilter) findBits(hash uint64) (word *uint64, mask uint64) {
-	index, _ := bits.Mul64(hash, uint64(len(f.words)))
-	return &f.words[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
-}
-
-func (f *bloomFilter) addHashes(hashes ...uint64) {
-	if f.words == nil {
-		return
-	}
-	for _, hash := range hashes {
-		if word, mask := f.findBits(hash); *word&mask != mask {
-			*word |= mask
-			f.keyCount++
-		}
-	}
-}
-
-func (f *bloomFilter) isAbsent(hash uint64) bool {
-	if f.words == nil {
-		return false
-	}
+func (f bloomFilter) addHash(hash uint64) (wasAbsent bool) {
 	word, mask := f.findBits(hash)
-	return *word&mask != mask
+	previous := word.Load()
+	if wasAbsent = previous&mask != mask; wasAbsent {
+		word.Store(previous | mask)
+	}
+	return wasAbsent
 }
 
-func (f *bloomFilter) isFull() bool { return f.keyCount >= keysPerWord*len(f.words) }
-
-func (f *bloomFilter) getMemoryBytes() int { return 8 * len(f.words) }
+func (f bloomFilter) isAbsent(hash uint64) bool {
+	word, mask := f.findBits(hash)
+	return word.Load()&mask != mask
+}

@@ -18,7 +18,7 @@ const (
 	// startSpace and endSpace bound the keys of a shard, and hold no value.
 	startSpace = chunk.RowSpace - 1
 	endSpace   = metadataSpace + 1
-	// metadataSpace has one empty key, which is the last of its shard.
+	// metadataSpace has the empty key, and the two of writeMetadata.
 	metadataSpace = chunk.RecordSpace + 1
 )
 

@@ -48,7 +48,7 @@ func (w *layerWriter) writeLayer(source *layer, rows, records sink) error {
 func (w *layerWriter) writeExtendedLayer(source *layer, rows, records sink) error {
 	bounds := getShardRange(w.shard)
 	return errors.Join(rows.Delete(bounds.Start, nil), w.writeLayer(source, rows, records),
-		records.DeleteRange(makeKey(w.shard, metadataSpace, []byte{0}), bounds.End, nil))
+		records.DeleteRange(makeKey(w.shard, metadataSpace, []byte{metadataCopySuffix + 1}), bounds.End, nil))
 }
 
 func (w *layerWriter) writeEntries(output sink, space byte, entries *arena, deletions []deletion) (err error) {

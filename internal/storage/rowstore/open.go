@@ -1,7 +1,6 @@
 package rowstore
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -89,8 +88,7 @@ func (s *Store) prepareExistingDatabase(isManifestComplete bool) error {
 		return err
 	}
 	tables := listStoredTables(database)
-	mirrorReplacements, err := s.loadMetadata(database, tables)
-	if err := errors.Join(err, database.Close()); err != nil {
+	if err := errors.Join(s.loadMetadata(database, tables), database.Close()); err != nil {
 		return err
 	}
 	if !isManifestComplete {
@@ -104,7 +102,7 @@ func (s *Store) prepareExistingDatabase(isManifestComplete bool) error {
 			err = errors.Join(err, s.directory.replaceFile(table.name, nil))
 		}
 	}
-	if err := errors.Join(err, s.replaceMetadataMirrors(mirrorReplacements)); err != nil {
+	if err != nil {
 		return err
 	}
 	return s.splitTables(tables)
@@ -126,57 +124,41 @@ func listStoredTables(database *pebble.DB) (tables []storedTable) {
 }
 
 // loadMetadata reads the metadata of all shards, so that OpenReplica needs no I/O.
-// It returns the argument of replaceMetadataMirrors.
-func (s *Store) loadMetadata(database *pebble.DB, tables []storedTable) (map[model.ShardID]metadataMirror, error) {
+func (s *Store) loadMetadata(database *pebble.DB, tables []storedTable) error {
 	shards := map[model.ShardID]bool{}
 	for _, table := range tables {
 		if table.keyVersion != formatVersion {
-			return nil, fmt.Errorf("table %s has format version %d, expected %d", table.name, table.keyVersion, formatVersion)
+			return fmt.Errorf("table %s has format version %d, expected %d", table.name, table.keyVersion, formatVersion)
 		}
 		for shard := table.firstShard; shard <= table.lastShard; shard++ {
 			shards[shard] = true
 		}
 	}
-	locations, replacements := locateMetadata(database), map[model.ShardID]metadataMirror{}
 	for shard := range shards {
-		location, hasLocation := locations[shard]
-		mirror, isIntact := s.readMetadataMirror(shard)
-		isCurrent := isIntact && mirror.matchesLocation(location)
-		if isIntact && !isCurrent {
-			replacements[shard] = metadataMirror{}
-		}
-		switch value, err := readValue(database, makeKey(shard, metadataSpace, nil)); {
-		case isDamageError(err):
-			damage := storage.DamageTotal
-			if !isIntact {
-				mirror, isCurrent = s.readVersionZeroMirror(shard)
-			}
-			if isCurrent && s.canOpenTables(shard, tables) {
-				if stored, isValid := mirror.parseMetadata(shard); isValid {
-					// The commit number is not taken, because it would hide a damaged manifest.
-					damage, s.metadata[shard] = storage.DamagePartial, stored.replica
-					s.values.addFiles(stored.valueFiles...)
-				}
-			}
-			s.damage.raiseDamage(shard, damage, err)
-		case err != nil:
-			return nil, err
-		case value.Exists:
-			stored, err := parseShardMetadata(shard, value.Data)
-			if err != nil {
-				return nil, err
-			}
-			if hasLocation && (!isCurrent || !bytes.Equal(mirror.value, value.Data)) {
-				replacements[shard] = metadataMirror{value: value.Data, location: location}
-			}
-			s.metadata[shard], s.lastCommitNumber = stored.replica, max(s.lastCommitNumber, stored.commitNumber)
-			s.values.addFiles(stored.valueFiles...)
-			if s.needsConversion(stored) {
-				s.values.unconverted.Store(shard, stored)
-			}
+		if err := s.loadShardMetadata(database, shard); err != nil {
+			return err
 		}
 	}
-	return replacements, nil
+	return nil
+}
+
+func (s *Store) loadShardMetadata(database *pebble.DB, shard model.ShardID) error {
+	value, err := s.readMetadata(database, shard)
+	if err != nil || !value.Exists {
+		return err
+	}
+	stored, err := parseShardMetadata(shard, value.Data)
+	if err != nil {
+		return err
+	}
+	s.metadata[shard], s.lastCommitNumber = stored.replica, max(s.lastCommitNumber, stored.commitNumber)
+	s.values.addFiles(stored.valueFiles...)
+	s.getShardValues(shard).sweep = stored.sweep
+	if s.needsConversion(stored) {
+		s.values.unconverted.Store(shard, stored)
+	}
+	// Earlier releases kept the second copy in this file. It is never read, because nothing ties it to the tables.
+	return s.removeStagedFiles([]string{s.directory.getPath(fmt.Sprintf("%d.metadata", shard))})
 }
 
 // checkTornManifest returns an error unless the invalid end of the manifest is a write that never took effect.

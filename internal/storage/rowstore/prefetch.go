@@ -22,11 +22,8 @@ func (r *replica) Prefetch(keys [][]byte) {
 	for _, key := range keys[:min(len(keys), maxPrefetchedRows)] {
 		hash := hashKey(key)
 		hashes = append(hashes, hash)
-		prefetch.LoadObject(&cache.rows.slots[cache.rows.getHomeIndex(hash)])
-		if cache.filter.words != nil {
-			word, _ := cache.filter.findBits(hash)
-			prefetch.LoadObject(word)
-		}
+		array := cache.rows.getArray(hash)
+		prefetch.LoadObject(&array.slots[array.getHomeIndex(hash)])
 	}
 	for _, hash := range hashes {
 		cache.rows.prefetchRow(hash)
@@ -34,8 +31,9 @@ func (r *replica) Prefetch(keys [][]byte) {
 }
 
 func (t *table) prefetchRow(hash uint64) {
-	for index := t.getHomeIndex(hash); t.slots[index] != 0; index = t.getNextIndex(index) {
-		if slot := t.slots[index]; (slot^hash)&hashMask == 0 {
+	array := t.getArray(hash)
+	for index := array.getHomeIndex(hash); array.slots[index] != 0; index = array.getNextIndex(index) {
+		if slot := array.slots[index]; (slot^hash)&hashMask == 0 {
 			t.prefetchEntry(address(slot))
 			return
 		}

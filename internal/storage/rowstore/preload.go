@@ -1,10 +1,13 @@
 package rowstore
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
+	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
 const (
@@ -12,19 +15,20 @@ const (
 	minMissCount = 16
 	// scanBytesPerMiss is the amount of data that is worth scanning for each disk read.
 	scanBytesPerMiss = 32 << 10
+	// One scan builds an index segment of up to maxSegmentKeyCount rows, and ends after maxSegmentBytes of tables.
+	maxSegmentKeyCount, maxSegmentBytes = 1 << 20, 32 << 20
 	// maxMergedBytes is the size up to which a cache is merged with scanned rows, which blocks the event loop.
 	maxMergedBytes = 2 << 20
+	// maxPreloadRatio is the size of a shard, relative to the free memory, above which its first rows would rarely be the ones read.
+	maxPreloadRatio = 4
 )
 
-// preloadState schedules the scans that build a cache's filter: after
-// its first misses, and again whenever the row count has doubled.
+// preloadState schedules the scans that build a replica's keyIndex: after its first misses, and again for each segment that has filled up.
 type preloadState struct {
 	isScanning bool
-	// unscannedHashes are those of the keys written since the scan started.
-	unscannedHashes []uint64
-	// missCount counts the disk reads since the filter became full.
+	// missCount counts the disk reads in segments that need a scan.
 	missCount int
-	// rejectedMissCount is missCount at the last attempt that built no filter.
+	// rejectedMissCount is missCount at the last attempt that built no segment.
 	rejectedMissCount int
 }
 
@@ -32,15 +36,20 @@ type preloadState struct {
 type rowScan struct {
 	view         *view
 	maxDiskBytes uint64
+	// replacedBytes is the size of the segment's previous keySet.
+	replacedBytes int
+	canLoadRows   bool
 
-	rows   table
-	filter bloomFilter
+	rows table
+	keys *keySet
+	// nextKey is nil if the scan has reached the end of its segment.
+	nextKey []byte
 }
 
 // countMiss starts a scan once the disk reads that it may save justify it.
-func (r *replica) countMiss() {
+func (r *replica) countMiss(key []byte) {
 	state := &r.cache.preload
-	if state.isScanning || !r.cache.filter.isFull() {
+	if state.isScanning || !r.index.Load().findKeySet(key).needsScan() {
 		return
 	}
 	state.missCount++
@@ -49,64 +58,106 @@ func (r *replica) countMiss() {
 	}
 }
 
-// startScan rebuilds the filter. It also fills a
-// new cache, because scanning a row is much cheaper than reading it by key.
+// startScan builds the segments that need it, one after the other. The first scan
+// also fills a new cache, because scanning a row is much cheaper than reading it by key.
 func (r *replica) startScan() {
-	cache, cacheEpoch := r.cache, r.cacheEpoch
-	scan := &rowScan{
-		view:         r.openView(makeKey(r.shard, chunk.RowSpace, nil), makeKey(r.shard, chunk.RowSpace+1, nil)),
-		maxDiskBytes: uint64(cache.preload.missCount) * scanBytesPerMiss,
+	cache, cacheEpoch, index := r.cache, r.cacheEpoch, r.index.Load()
+	segments := *index.segments.Load()
+	segmentIndex := slices.IndexFunc(segments, func(segment indexSegment) bool { return segment.keys.needsScan() })
+	if segmentIndex < 0 {
+		cache.preload = preloadState{}
+		return
 	}
-	scan.view.skipsValues = cache.filter.words != nil || cache.getMemoryBytes() > maxMergedBytes
+	segment, end := segments[segmentIndex], makeKey(r.shard, chunk.RowSpace+1, nil)
+	if segmentIndex+1 < len(segments) {
+		end = makeKey(r.shard, chunk.RowSpace, segments[segmentIndex+1].start)
+	}
+	index.startScan()
+	scan := &rowScan{
+		view: r.openView(makeKey(r.shard, chunk.RowSpace, segment.start), end), maxDiskBytes: uint64(cache.preload.missCount) * scanBytesPerMiss,
+		replacedBytes: segment.keys.getMemoryBytes(), canLoadRows: segments[0].keys == nil && cache.rows.getMemoryBytes() <= maxMergedBytes,
+	}
 	cache.preload.isScanning = true
 	r.handle.runOffLoop(func() error {
 		_, fatalError := r.store.classifyReadError(r.shard, scan.readRows())
+		index.finishScan(segmentIndex, scan.keys, scan.nextKey)
 		return errors.Join(fatalError, scan.view.release())
 	}, func() {
+		r.store.caches.indexBytes.Add(-int64(scan.keys.getMemoryBytes())) // ends the reservation
+		if r.cache != cache {
+			return
+		}
 		// Without an eviction, the cache has every row that was written during the scan.
-		if scan.rows.rowCount > 0 && r.cacheEpoch == cacheEpoch && cache.getMemoryBytes() <= maxMergedBytes {
+		if scan.rows.rowCount > 0 && r.cacheEpoch == cacheEpoch && cache.rows.getMemoryBytes() <= maxMergedBytes {
 			scan.rows.copyRows(&cache.rows)
 			cache.rows = scan.rows
 		}
-		if scan.filter.words == nil {
+		r.reportIndexBytes(index.getMemoryBytes())
+		if scan.keys == nil {
 			cache.preload = preloadState{missCount: cache.preload.missCount, rejectedMissCount: cache.preload.missCount}
 		} else {
-			scan.filter.addHashes(cache.preload.unscannedHashes...)
-			cache.filter, cache.preload = scan.filter, preloadState{}
+			r.startScan()
 		}
-		r.handle.shrinkCaches()
 	})
 }
 
-// readRows sets s.rows to as many rows as fit, and s.filter if it fits.
+// locatedRow is the argument of keySet.addLocated.
+type locatedRow struct {
+	hash  uint64
+	block valuefile.BlockAddress
+}
+
+// readRows sets s.rows to as many rows as fit, and s.keys if it fits. It reserves the memory of s.keys.
 func (s *rowScan) readRows() error {
 	store := s.view.replica.store
 	store.preloadMutex.Lock()
 	defer store.preloadMutex.Unlock()
 	diskBytes, err := store.database.EstimateDiskUsage(s.view.bounds.LowerBound, s.view.bounds.UpperBound)
-	if err != nil || diskBytes > s.maxDiskBytes || !store.isRunning.Load() {
+	maxIndexBytes := store.caches.getFreeIndexBytes() + s.replacedBytes
+	if err != nil || min(diskBytes, maxSegmentBytes) > s.maxDiskBytes || maxIndexBytes < 8*computeFilterWords(0) || !store.isRunning.Load() {
 		return err
 	}
-	maxBytes := store.getReplicaCacheBytes()
-	maxKeyCount := computeFilterKeyCount(maxBytes / 2)
+	maxRowBytes := store.caches.getPreloadBytes()
+	s.canLoadRows = s.canLoadRows && int64(diskBytes)+sumValueBytes(s.view.valueFiles) <= maxPreloadRatio*int64(maxRowBytes)
 	var hashes []uint64
-	hasMore, err := s.view.readPairs(false, func(key, value []byte) bool {
-		if s.view.skipsValues || s.rows.usedBytes+8*(computeSlotCount(len(hashes))+computeFilterWords(len(hashes))) >= maxBytes {
-			s.view.skipsValues = true
-		} else {
-			s.rows.appendEntry(key[keyPrefixBytes:], model.Value{Data: value, Exists: true})
+	var located []locatedRow
+	scannedBytes := 0
+	_, err = s.view.readPairs(false, func(cursor *rowCursor) (bool, error) {
+		key := cursor.getKey()[keyPrefixBytes:]
+		keyCount := len(hashes) + len(located)
+		if keyCount == store.maxSegmentKeyCount || scannedBytes >= maxSegmentBytes {
+			s.nextKey = bytes.Clone(key)
+			return false, nil
 		}
-		hashes = append(hashes, hashKey(key[keyPrefixBytes:]))
-		return len(hashes) < maxKeyCount
+		stored, err := cursor.getStored()
+		scannedBytes += len(key) + len(stored)
+		if pointer, isPointer := valuefile.ParsePointer(stored); isPointer && pointer.IsInSmallBlock(key) {
+			located = append(located, locatedRow{hashKey(key), pointer.BlockAddress})
+		} else {
+			hashes = append(hashes, hashKey(key))
+		}
+		s.canLoadRows = s.canLoadRows && s.rows.usedBytes+8*(computeSlotCount(keyCount)+computeFilterWords(2*keyCount)) < maxRowBytes
+		if err == nil && s.canLoadRows {
+			cursor.readAheadBytes = minReadAheadBytes
+			stored, err = cursor.readValue()
+			s.rows.appendEntry(cursor.getKey()[keyPrefixBytes:], model.Value{Data: stored, Exists: true})
+		}
+		return true, err
 	})
-	if err != nil { // A filter of only the rows before the error would report the others as absent.
+	if err != nil { // A set of only the rows before the error would report the others as absent.
 		s.rows = table{}
 		return err
 	}
 	s.rows.indexEntries()
-	if !hasMore {
-		s.filter.words = make([]uint64, computeFilterWords(len(hashes)))
-		s.filter.addHashes(hashes...)
+	if s.keys = newKeySet(len(hashes), len(located), maxIndexBytes); s.keys == nil {
+		return nil
+	}
+	store.caches.indexBytes.Add(int64(s.keys.getMemoryBytes()))
+	for _, row := range located {
+		s.keys.addLocated(row.hash, row.block)
+	}
+	for _, hash := range hashes {
+		s.keys.addUnlocated(hash, true)
 	}
 	return nil
 }

@@ -5,18 +5,14 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
 	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
-const (
-	readerCount       = 8
-	maxReadsPerBatch  = 16
-	maxBatchesPerLoop = readerCount
-)
+// maxReadsPerLoop fills the queue of a disk. Each read in progress blocks a thread.
+const maxReadsPerLoop = 128
 
 // diskRead is a read that missed the cache.
 type diskRead struct {
@@ -28,51 +24,55 @@ type diskRead struct {
 	err        error
 }
 
-func (h *handle) queueRead(read diskRead) {
-	h.queuedReads = append(h.queuedReads, read)
-	h.submitReads()
+// readQueue has the reads of one loop. Only submitted may be used off that loop.
+type readQueue struct {
+	submitted chan *diskRead
+	// waiting has the reads beyond maxReadsPerLoop.
+	waiting                     []*diskRead
+	submittedCount, readerCount int
 }
 
-// submitReads starts a batch at once if none is in progress, and otherwise only full
-// batches, so that concurrent misses share the wake-ups of a reader and of the loop.
-func (h *handle) submitReads() {
-	for h.batchCount == 0 && len(h.queuedReads) > 0 ||
-		h.batchCount < maxBatchesPerLoop && len(h.queuedReads) >= maxReadsPerBatch {
-		count := min(len(h.queuedReads), maxReadsPerBatch)
-		h.batchCount++
-		h.store.readBatches <- h.queuedReads[:count]
-		h.queuedReads = h.queuedReads[count:]
+// submitRead starts read at once, on a new goroutine if all are busy.
+func (h *handle) submitRead(read *diskRead) {
+	queue := &h.reads
+	if queue.submittedCount == maxReadsPerLoop {
+		queue.waiting = append(queue.waiting, read)
+		return
+	}
+	queue.submitted <- read
+	if queue.submittedCount++; queue.submittedCount > queue.readerCount {
+		queue.readerCount++
+		h.store.startGoroutine(h.runReader)
 	}
 }
 
-func (h *handle) completeBatch(batch []diskRead) {
-	for index := range batch {
-		batch[index].replica.completeRead(&batch[index])
+func (h *handle) finishRead(read *diskRead) {
+	queue := &h.reads
+	if queue.submittedCount--; len(queue.waiting) > 0 {
+		h.submitRead(queue.waiting[0])
+		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
 	}
-	clear(batch)
-	h.batchCount--
-	h.submitReads()
+	read.replica.completeRead(read)
 }
 
-func (s *Store) runReader() error {
-	reader := rowReader{store: s}
-	reader.values.OpenFile = reader.openValueFile
+func (h *handle) runReader() error {
+	reader := rowReader{store: h.store}
+	reader.values.OpenFile = func(number uint64) (valuefile.File, error) {
+		return h.store.values.openFile(parseShard(reader.key), descriptorKey{number: number})
+	}
 	for {
 		select {
-		case <-s.closed:
+		case <-h.store.closed:
 			return nil
-		case batch := <-s.readBatches:
-			for index := range batch {
-				read := &batch[index]
-				var err error
-				read.value, err = reader.readRow(read.replica.shard, read.key)
-				if read.err, err = s.classifyReadError(read.replica.shard, err); err != nil {
-					return err
-				}
+		case read := <-h.reads.submitted:
+			var err error
+			read.value, err = reader.readRow(read.replica, read.key)
+			if read.err, err = h.store.classifyReadError(read.replica.shard, err); err != nil {
+				return err
 			}
-			s.diskReadCount.Add(uint64(len(batch)))
-			owner := batch[0].replica.handle
-			owner.post(func() { owner.completeBatch(batch) })
+			reader.values.ShrinkBuffers()
+			h.store.diskReadCount.Add(1)
+			h.post(func() { h.finishRead(read) })
 		}
 	}
 }
@@ -84,14 +84,13 @@ type rowReader struct {
 	values valuefile.Reader
 }
 
-func (r *rowReader) openValueFile(number uint64) (vfs.File, error) {
-	return r.store.values.openFile(valuefile.Info{Shard: parseShard(r.key), Number: number})
-}
-
 // readRow pins no value file. If a commit deletes the file meanwhile, the row has changed, and is read again.
-func (r *rowReader) readRow(shard model.ShardID, key string) (model.Value, error) {
-	r.key = appendKey(r.key[:0], shard, chunk.RowSpace, []byte(key))
-	r.values.RejectsEscapes = r.store.values.isUnconverted(shard)
+func (r *rowReader) readRow(source *replica, key string) (model.Value, error) {
+	r.key = appendKey(r.key[:0], source.shard, chunk.RowSpace, []byte(key))
+	if value, isFound := source.index.Load().readValue(r.key[keyPrefixBytes:], &r.values); isFound {
+		return model.Value{Data: bytes.Clone(value), Exists: true}, nil
+	}
+	r.values.RejectsEscapes = r.store.values.isUnconverted(source.shard)
 	var failedPointer []byte
 	for {
 		stored, err := readValue(r.store.database, r.key)
@@ -99,7 +98,7 @@ func (r *rowReader) readRow(shard model.ShardID, key string) (model.Value, error
 			return stored, err
 		}
 		value, err := r.values.ResolveValue(r.key[keyPrefixBytes:], stored.Data)
-		if err = errors.Join(err, r.values.Close()); err == nil || bytes.Equal(stored.Data, failedPointer) {
+		if err == nil || bytes.Equal(stored.Data, failedPointer) {
 			return model.Value{Data: bytes.Clone(value), Exists: err == nil}, err
 		}
 		failedPointer = stored.Data

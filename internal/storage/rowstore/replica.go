@@ -3,8 +3,10 @@ package rowstore
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
 // layer holds the writes between two checkpoints.
@@ -17,6 +19,8 @@ type layer struct {
 	records       arena
 	deletions     []deletion
 	deletionBytes int
+	// largeValueBytes is the size of the values in rows that belong in a value file.
+	largeValueBytes int
 	// backlogBytes is the part of the layer that Store.checkpointBacklogBytes includes.
 	backlogBytes int
 }
@@ -30,11 +34,13 @@ type deletion struct {
 	limit      address
 }
 
-// replica implements storage.Replica. Only store, handle and shard may be used off the loop.
+// replica implements storage.Replica. Only store, handle, shard and index may be used off the loop.
 type replica struct {
 	store  *Store
 	handle *handle
 	shard  model.ShardID
+	// index exists as long as cache does.
+	index atomic.Pointer[keyIndex]
 
 	// layers are the immutable layers of incomplete checkpoints, oldest first, followed by active.
 	layers []*layer
@@ -66,7 +72,7 @@ func (r *replica) ReadCached(key string) (model.Value, bool) {
 	r.cache.wasRead = true
 	keyBytes := []byte(key)
 	hash := hashKey(keyBytes)
-	if value, isFound := r.cache.getRow(hash, keyBytes); isFound {
+	if value, isFound := r.cache.rows.getRow(hash, keyBytes); isFound {
 		return value, true
 	}
 	for _, dirty := range slices.Backward(r.layers) {
@@ -78,7 +84,7 @@ func (r *replica) ReadCached(key string) (model.Value, bool) {
 			return value, true
 		}
 	}
-	return model.Value{}, false
+	return model.Value{}, r.index.Load().isAbsent(hash, keyBytes)
 }
 
 func (r *replica) Read(key string, done func(model.Value, error)) {
@@ -86,7 +92,7 @@ func (r *replica) Read(key string, done func(model.Value, error)) {
 		done(value, nil)
 		return
 	}
-	r.handle.queueRead(diskRead{replica: r, generation: r.generation, key: key, done: done})
+	r.handle.submitRead(&diskRead{replica: r, generation: r.generation, key: key, done: done})
 }
 
 // completeRead caches the result of a disk read, unless a write may have overtaken it.
@@ -96,7 +102,7 @@ func (r *replica) completeRead(read *diskRead) {
 			key := []byte(read.key)
 			r.cacheRow(hashKey(key), key, read.value)
 		}
-		r.countMiss()
+		r.countMiss([]byte(read.key))
 	}
 	read.done(read.value, read.err)
 }
@@ -104,13 +110,11 @@ func (r *replica) completeRead(read *diskRead) {
 func (r *replica) Write(key []byte, value model.Value) {
 	r.active.rows.appendEntry(key, value)
 	r.countBlockedWrites()
+	if len(value.Data) >= valuefile.MinValueBytes {
+		r.active.largeValueBytes += len(value.Data)
+	}
 	if r.cache != nil {
-		hash := hashKey(key)
-		r.cache.filter.addHashes(hash)
-		if state := &r.cache.preload; state.isScanning {
-			state.unscannedHashes = append(state.unscannedHashes, hash)
-		}
-		r.cacheRow(hash, key, value)
+		r.cacheRow(hashKey(key), key, value)
 	}
 }
 

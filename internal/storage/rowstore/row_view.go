@@ -2,8 +2,8 @@ package rowstore
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,7 +15,7 @@ import (
 )
 
 // rowView implements storage.RowView. Like a view, it pins the database's state with an iterator and shares
-// the pages of the dirty layers. Each read has its own clone of the iterator.
+// the pages of the dirty layers. Each scan has its own clone of the iterator.
 type rowView struct {
 	replica *replica
 	// referenceCount counts the owner and the reads in progress. Only the loop uses it.
@@ -30,6 +30,19 @@ type rowView struct {
 	// sortedRuns covers all of layers. It is nil until the second read.
 	sortedRuns []sortedRun
 	wasRead    bool
+	// pausedScans may continue with their next page. They are ordered from the oldest.
+	pausedScans []*viewScan
+}
+
+// maxPausedScans is the number of concurrent scans of one view that read ahead.
+const maxPausedScans = 4
+
+// viewScan is a cursor that the pages of one scan share.
+type viewScan struct {
+	*rowCursor
+	iterator *pebble.Iterator
+	// bounds has database keys.
+	bounds storage.KeyRange
 }
 
 type viewLayer struct {
@@ -80,22 +93,66 @@ func (v *rowView) ReadRanges(ranges []storage.KeyRange, limit storage.PageLimit,
 func (v *rowView) readPage(ranges []storage.KeyRange, limit storage.PageLimit) (page storage.RowPage, err error) {
 	v.mutex.Lock()
 	dirty := dirtyCursor{runs: v.sortLayers(ranges)}
-	stored, err := v.iterator.Clone(pebble.CloneOptions{})
+	scan, err := v.takeScan(ranges)
 	v.mutex.Unlock()
 	if err != nil {
 		return page, err
 	}
-	values := v.replica.store.values.newReader(v.replica.shard)
-	values.RejectsEscapes = v.isUnconverted
 	for _, keys := range ranges {
 		if page.HasMore || err != nil || bytes.Compare(keys.Start, keys.End) >= 0 {
 			continue
 		}
-		stored.SetBounds(makeKey(v.replica.shard, chunk.RowSpace, keys.Start), makeKey(v.replica.shard, chunk.RowSpace, keys.End))
+		bounds := v.makeBounds(keys)
+		if scan.bounds.Start == nil || len(ranges) > 1 {
+			scan.dropWindow()
+			scan.bounds = bounds
+			scan.iterator.SetBounds(bounds.Start, bounds.End)
+		}
+		scan.limit = limit
+		scan.seekKey(bounds.Start)
 		dirty.seekRange(keys)
-		err = mergeRows(stored, values, &dirty, &page, limit)
+		err = mergeRows(scan.rowCursor, bounds.End, &dirty, &page, limit)
 	}
-	return page, cmp.Or(err, stored.Close(), values.Close())
+	if err == nil && len(ranges) == 1 && scan.isValid() {
+		scan = v.pauseScan(scan)
+	}
+	if scan != nil {
+		_ = scan.close() // mergeRows has returned its error if that concerned the page.
+	}
+	return page, err
+}
+
+func (v *rowView) makeBounds(keys storage.KeyRange) storage.KeyRange {
+	return storage.KeyRange{Start: makeKey(v.replica.shard, chunk.RowSpace, keys.Start), End: makeKey(v.replica.shard, chunk.RowSpace, keys.End)}
+}
+
+// takeScan returns the paused scan that ranges continue, or a new one. A caller that
+// merges several shards may return to an earlier key, and narrow the end of the range.
+func (v *rowView) takeScan(ranges []storage.KeyRange) (*viewScan, error) {
+	if len(ranges) == 1 {
+		bounds := v.makeBounds(ranges[0])
+		for index, paused := range v.pausedScans {
+			if bytes.Compare(paused.bounds.Start, bounds.Start) < 0 && bytes.Compare(bounds.Start, paused.getKey()) <= 0 &&
+				bytes.Compare(bounds.End, paused.bounds.End) <= 0 {
+				v.pausedScans = slices.Delete(v.pausedScans, index, index+1)
+				paused.continueScan(v.valueFiles)
+				return paused, nil
+			}
+		}
+	}
+	iterator, err := v.iterator.Clone(pebble.CloneOptions{})
+	return &viewScan{rowCursor: v.replica.store.newRowCursor(v.replica.shard, iterator, v.isUnconverted), iterator: iterator}, err
+}
+
+// pauseScan returns the scan that it has displaced, or nil.
+func (v *rowView) pauseScan(scan *viewScan) (displaced *viewScan) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.pausedScans = append(v.pausedScans, scan); len(v.pausedScans) > maxPausedScans {
+		displaced = v.pausedScans[0]
+		v.pausedScans = slices.Delete(v.pausedScans, 0, 1)
+	}
+	return displaced
 }
 
 // sortLayers sorts only the range of a first read, because most views serve one short scan.
@@ -116,36 +173,40 @@ func (v *rowView) sortLayers(ranges []storage.KeyRange) (runs []sortedRun) {
 	return runs
 }
 
-// mergeRows adds the rows of stored, as changed by dirty, to page. It reads no value file for a row that does not fit.
-func mergeRows(stored *pebble.Iterator, values *valuefile.Reader, dirty *dirtyCursor, page *storage.RowPage, limit storage.PageLimit) (err error) {
-	for stored.First(); stored.Valid() || dirty.key != nil && stored.Error() == nil; {
+// mergeRows adds the rows of stored before end, as changed by dirty, to page. It waits for no value that does not fit.
+func mergeRows(stored *rowCursor, end []byte, dirty *dirtyCursor, page *storage.RowPage, limit storage.PageLimit) (err error) {
+	for {
+		hasStored := stored.isValid() && bytes.Compare(stored.getKey(), end) < 0
+		if err := stored.getError(); err != nil || !hasStored && dirty.key == nil {
+			return err
+		}
 		key, value, order := dirty.key, dirty.value, 1
-		if stored.Valid() {
+		if hasStored {
 			if order = -1; dirty.key != nil {
-				order = bytes.Compare(stored.Key()[keyPrefixBytes:], dirty.key)
+				order = bytes.Compare(stored.getKey()[keyPrefixBytes:], dirty.key)
 			}
 		}
 		if order < 0 {
-			key, value.Exists = stored.Key()[keyPrefixBytes:], true
-			if value.Data, err = stored.ValueAndErr(); err != nil {
+			if value.Data, err = stored.getStored(); err != nil {
 				return err
 			}
-			if pointer, isPointer := valuefile.ParsePointer(value.Data); isPointer && !page.CheckLimit(key, pointer.ValueBytes, limit) {
+			pointer, isPointer := valuefile.ParsePointer(value.Data)
+			if isPointer && !page.CheckLimit(stored.getKey()[keyPrefixBytes:], pointer.ValueBytes, limit) {
 				return nil
 			}
-			value.Data, err = values.ResolveValue(key, value.Data)
+			value.Data, err = stored.readValue()
+			key, value.Exists = stored.getKey()[keyPrefixBytes:], true
 		}
 		if err != nil || value.Exists && !page.AddRow(key, value.Data, limit) {
 			return err
 		}
 		if order <= 0 {
-			stored.Next()
+			stored.advance()
 		}
 		if order >= 0 {
 			dirty.advance()
 		}
 	}
-	return stored.Error()
 }
 
 func (v *rowView) Close() {
@@ -156,6 +217,9 @@ func (v *rowView) Close() {
 
 func (v *rowView) release() error {
 	v.replica.store.resources.Delete(v)
+	for _, paused := range v.pausedScans {
+		_ = paused.close() // Its error concerns rows that no page has needed.
+	}
 	return errors.Join(v.iterator.Close(), v.replica.store.values.unpinFiles(v.valueFiles))
 }
 

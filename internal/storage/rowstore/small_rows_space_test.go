@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 func TestValueFilesBesideManySmallRowsStayBounded(t *testing.T) {
@@ -31,10 +30,5 @@ func TestValueFilesBesideManySmallRowsStayBounded(t *testing.T) {
 	}
 	rows.requireRows(rows.replica.OpenRowView(), rows.expected)
 	const limitBytes = 3 * largeRowCount * largeValueBytes
-	require.Less(t, peakBytes, int64(limitBytes+smallRowCount*smallRowBytes*3/2))
-	t.Run("by the live values alone", func(t *testing.T) {
-		knownissue.ExpectFailure(t, "Overwrites of large values in a shard with many small rows", func(t require.TestingT) {
-			require.Less(t, peakBytes, int64(limitBytes))
-		})
-	})
+	require.Less(t, peakBytes, int64(limitBytes))
 }

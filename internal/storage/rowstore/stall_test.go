@@ -11,14 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestBlockedMirrorRemovalCountsAsStall(t *testing.T) {
-	testBlockedOperation(t, errorfs.OpRemove, formatMetadataMirrorName(0))
-}
-
-func TestBlockedMirrorWriteCountsAsStall(t *testing.T) {
-	testBlockedOperation(t, errorfs.OpFileWrite, formatMetadataMirrorName(0))
-}
-
 func TestBlockedCommitNumberWriteCountsAsStall(t *testing.T) {
 	testBlockedOperation(t, errorfs.OpFileWriteAt, commitNumberFile)
 }
@@ -70,7 +62,6 @@ func testBlockedOperation(t *testing.T, kind errorfs.OpKind, fileName string) {
 		return nil
 	})))
 	replica, _ := store.OpenReplica(0)
-	store.AwaitCallback(func(done func()) { replica.Checkpoint([]byte("metadata"), done) }) // Creates the mirror.
 	observedStore.Store(store.shared)
 	store.AwaitCallback(func(done func()) { replica.Checkpoint([]byte("metadata"), done) })
 	require.NoError(t, store.shared.Close())

@@ -3,7 +3,7 @@
 // Writes collect in memory, where repeated writes of a row replace each other; the Raft log
 // makes them recoverable. A checkpoint sorts them into SSTables, which the database ingests.
 // Large values go to value files instead, and the tables point to them.
-// A replica that serves reads also has a row cache and a Bloom filter of all its keys.
+// A replica that serves reads also has a row cache and an index of all its keys.
 package rowstore
 
 import (
@@ -37,7 +37,7 @@ type Options struct {
 	// PredatesValueFiles reports whether a release without value files may have written rows of the replica that has
 	// this checkpoint metadata. If it is nil, that is assumed.
 	PredatesValueFiles func(metadata []byte) bool
-	// CacheBytes bounds the row caches, key filters and block cache. Memory is allocated on demand.
+	// CacheBytes bounds the row caches, key indexes and block cache. Memory is allocated on demand.
 	CacheBytes int64
 	// MaxLogBytes is the limit of the Raft log that holds the writes until their checkpoint, or 0 for none. It scales the debt.
 	MaxLogBytes int64
@@ -50,17 +50,21 @@ type Options struct {
 
 // Store is the row store of one node. It is safe for concurrent use.
 type Store struct {
-	options          Options
-	pebbleOptions    *pebble.Options
-	database         *pebble.DB
-	directory        directory
+	options       Options
+	pebbleOptions *pebble.Options
+	database      *pebble.DB
+	directory     directory
+	// scrubFileSystem bypasses the scheduler, because the scrub takes its own turns.
+	scrubFileSystem  vfs.FS
 	stagingDirectory string
-	rowCacheBytes    int64
 	// These are the constants of the same names, except in tests.
 	minValueFileBytes      int64
 	minSweptRows           int
+	maxSegmentKeyCount     int
 	chainCompactionTimeout time.Duration
+	scrubPositionInterval  time.Duration
 
+	caches                   cacheBudget
 	lostShards               lostShardSet
 	damage                   damageRegistry
 	values                   valueRegistry
@@ -73,11 +77,10 @@ type Store struct {
 	isRunning                atomic.Bool
 	stagedFileCount          atomic.Uint64
 	diskReadCount            atomic.Uint64
-	replicaCacheBytes        atomic.Int64
+	readAheadBytes           atomic.Int64
 	suspendedCompactionCount atomic.Int64
-	usedCacheBytes           atomic.Int64
 
-	readBatches  chan []diskRead
+	readPool     *valuefile.ReadPool
 	scanSlots    chan struct{}
 	preloadMutex sync.Mutex
 	closed       <-chan struct{}
@@ -92,7 +95,6 @@ type Store struct {
 	metadata         map[model.ShardID][]byte
 	shardValues      map[model.ShardID]*shardValues
 	commits          []*commit // including those in progress
-	cacheCount       int64
 	lastCommitNumber uint64
 }
 
@@ -111,19 +113,25 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	store := &Store{
 		options:                options,
+		scrubFileSystem:        classifyingFileSystem{fileSystem},
 		stagingDirectory:       fileSystem.PathJoin(options.Directory, "staging"),
-		rowCacheBytes:          max(options.CacheBytes, 0) / 8 * 7,
+		caches:                 cacheBudget{maxBytes: max(options.CacheBytes, 0) / 8 * 7},
+		maxSegmentKeyCount:     maxSegmentKeyCount,
 		minValueFileBytes:      minValueFileBytes,
 		minSweptRows:           minSweptRows,
 		chainCompactionTimeout: chainCompactionTimeout,
-		readBatches:            make(chan []diskRead, model.MaxLoopCount*maxBatchesPerLoop),
+		scrubPositionInterval:  scrubPositionInterval,
+		readPool:               valuefile.NewReadPool(),
 		scanSlots:              make(chan struct{}, maxParallelScans),
 		closed:                 ctx.Done(),
 		cancel:                 cancel,
 		damage:                 damageRegistry{logger: options.Logger, shards: map[model.ShardID]storage.Damage{}},
 		metadata:               map[model.ShardID][]byte{},
 		shardValues:            map[model.ShardID]*shardValues{},
-		values:                 valueRegistry{shards: map[model.ShardID][]valuefile.Info{}, referenceCounts: map[uint64]int{}, lengths: map[uint64]int64{}},
+		values: valueRegistry{
+			shards: map[model.ShardID][]valuefile.Info{}, referenceCounts: map[uint64]int{}, lengths: map[uint64]int64{},
+			descriptors: map[descriptorKey]*sharedFile{}, maxDescriptorCount: computeMaxOpenTables() / 4,
+		},
 	}
 	store.damage.monitor = &store.monitor
 	store.pebbleOptions = store.makePebbleOptions(fileSystem)
@@ -134,9 +142,6 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 	}
 	store.isRunning.Store(true)
 	store.monitor.SetRetrying(true)
-	for range readerCount {
-		store.startGoroutine(store.runReader)
-	}
 	store.startGoroutine(store.runMetricsSampler)
 	store.startGoroutine(store.runDiskProbes)
 	store.startGoroutine(func() error { return store.runChainCompactions(ctx) })
@@ -184,8 +189,9 @@ func (s *Store) Close() (err error) {
 		}
 	}
 	for _, values := range s.shardValues {
-		err = errors.Join(err, values.appender.closeHead())
+		err = errors.Join(err, values.closeHeads())
 	}
+	s.values.closeDescriptors(s.values.listAllFiles())
 	return errors.Join(err, s.database.Close())
 }
 
@@ -195,16 +201,13 @@ type handle struct {
 	post     func(func())
 	replicas map[model.ShardID]*replica
 
-	queuedReads []diskRead
-	batchCount  int // read batches in progress
-
-	isShrinkScheduled atomic.Bool
+	reads readQueue
 }
 
 // NewHandle returns a handle for one event loop. post must run its arguments
 // on that loop in order, and be safe to call from any goroutine.
 func (s *Store) NewHandle(post func(func())) storage.Store {
-	created := &handle{store: s, post: post, replicas: map[model.ShardID]*replica{}}
+	created := &handle{store: s, post: post, replicas: map[model.ShardID]*replica{}, reads: readQueue{submitted: make(chan *diskRead, maxReadsPerLoop)}}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.handles = append(s.handles, created)

@@ -15,7 +15,8 @@ const (
 	readFlag = usedFlag << 1
 	hashMask = 1<<64 - readFlag<<1
 
-	minSlotCount = 16
+	minSlotCount, maxSmallSlotCount = 16, 1 << 19
+	partBits                        = 8
 )
 
 // hashSeed is random, so clients cannot choose keys that collide.
@@ -26,34 +27,51 @@ func hashKey(key []byte) uint64 { return maphash.Bytes(hashSeed, key) }
 // table is a hash table of rows with linear probing. The zero value is empty.
 type table struct {
 	arena
-	slots    []uint64
-	rowCount int
+	// small has the slots until it reaches maxSmallSlotCount. They are then split into parts,
+	// so that no resize blocks an event loop for long.
+	small               slotArray
+	parts               *[1 << partBits]slotArray
+	rowCount, slotCount int
 	// garbageBytes is the size of the entries that putRow has superseded.
 	garbageBytes int
 	// indexedLimit is the limit of the arena at the last indexEntries.
 	indexedLimit address
 }
 
+// slotArray has the slots of the keys whose hashes agree in their highest prefixBits.
+type slotArray struct {
+	slots      []uint64
+	usedCount  int32
+	prefixBits uint8
+}
+
 func encodeSlot(hash uint64, entry address) uint64 {
 	return hash&hashMask | usedFlag | uint64(entry)&addressMask
 }
 
-func (t *table) getHomeIndex(hash uint64) int {
-	index, _ := bits.Mul64(hash&hashMask, uint64(len(t.slots)))
+func (t *table) getArray(hash uint64) *slotArray {
+	if t.parts == nil {
+		return &t.small
+	}
+	return &t.parts[hash>>(64-partBits)]
+}
+
+func (a *slotArray) getHomeIndex(hash uint64) int {
+	index, _ := bits.Mul64(hash&hashMask<<(a.prefixBits&63), uint64(len(a.slots)))
 	return int(index)
 }
 
-func (t *table) getNextIndex(index int) int {
-	if index+1 == len(t.slots) {
+func (a *slotArray) getNextIndex(index int) int {
+	if index+1 == len(a.slots) {
 		return 0
 	}
 	return index + 1
 }
 
-// findSlot returns the index of the slot of key and its value, or the index of the empty slot where key belongs.
-func (t *table) findSlot(hash uint64, key []byte) (int, model.Value) {
-	for index := t.getHomeIndex(hash); ; index = t.getNextIndex(index) {
-		slot := t.slots[index]
+// findSlot returns the index in array of the slot of key and its value, or the index of the empty slot where key belongs.
+func (t *table) findSlot(array *slotArray, hash uint64, key []byte) (int, model.Value) {
+	for index := array.getHomeIndex(hash); ; index = array.getNextIndex(index) {
+		slot := array.slots[index]
 		if slot == 0 {
 			return index, model.Value{}
 		}
@@ -69,24 +87,28 @@ func (t *table) getRow(hash uint64, key []byte) (value model.Value, isFound bool
 	if t.rowCount == 0 {
 		return model.Value{}, false
 	}
-	index, value := t.findSlot(hash, key)
-	isFound = t.slots[index] != 0
+	array := t.getArray(hash)
+	index, value := t.findSlot(array, hash, key)
+	isFound = array.slots[index] != 0
 	if isFound {
-		t.slots[index] |= readFlag
+		array.slots[index] |= readFlag
 	}
 	return value, isFound
 }
 
 // reserveSlot returns the slot of key, which the caller fills if it is empty.
 func (t *table) reserveSlot(hash uint64, key []byte) *uint64 {
-	if t.rowCount*5 >= len(t.slots)*4 {
-		t.resizeSlots(t.rowCount * 5 / 4)
+	array := t.getArray(hash)
+	if usedCount := int(array.usedCount); usedCount*5 >= len(array.slots)*4 {
+		t.resizeSlots(array, usedCount*5/4)
+		array = t.getArray(hash)
 	}
-	index, _ := t.findSlot(hash, key)
-	if t.slots[index] == 0 {
+	index, _ := t.findSlot(array, hash, key)
+	if array.slots[index] == 0 {
 		t.rowCount++
+		array.usedCount++
 	}
-	return &t.slots[index]
+	return &array.slots[index]
 }
 
 // putRow returns the number of bytes that it appended to the arena.
@@ -105,18 +127,31 @@ func (t *table) putRow(hash uint64, key []byte, value model.Value) int {
 
 // copyRows puts all rows of source.
 func (t *table) copyRows(source *table) {
-	for _, slot := range source.slots {
-		if slot != 0 {
-			key, value := source.getEntry(address(slot))
-			t.putRow(slot, key, value)
+	for slot := range source.listSlots {
+		key, value := source.getEntry(address(slot))
+		t.putRow(slot, key, value)
+	}
+}
+
+// listSlots yields the used slots.
+func (t *table) listSlots(yield func(uint64) bool) {
+	arrays := []slotArray{t.small}
+	if t.parts != nil {
+		arrays = t.parts[:]
+	}
+	for _, array := range arrays {
+		for _, slot := range array.slots {
+			if slot != 0 && !yield(slot) {
+				return
+			}
 		}
 	}
 }
 
 // indexEntries makes the entries that were added with appendEntry visible to getRow.
 func (t *table) indexEntries() {
-	if t.slots == nil {
-		t.resizeSlots(t.entryCount)
+	if t.slotCount == 0 {
+		t.resizeSlots(&t.small, t.entryCount)
 	}
 	for entry, key := range t.listKeys(t.indexedLimit) {
 		hash := hashKey(key)
@@ -126,36 +161,53 @@ func (t *table) indexEntries() {
 }
 
 // clearSlot empties the slot at emptyIndex, and moves back the slots whose probe sequence crosses it.
-func (t *table) clearSlot(emptyIndex int) {
-	for index := t.getNextIndex(emptyIndex); t.slots[index] != 0; index = t.getNextIndex(index) {
+func (t *table) clearSlot(array *slotArray, emptyIndex int) {
+	slots := array.slots
+	for index := array.getNextIndex(emptyIndex); slots[index] != 0; index = array.getNextIndex(index) {
 		// Unsigned differences order the distances correctly when the sequence wraps around.
-		if uint(index-t.getHomeIndex(t.slots[index])) >= uint(index-emptyIndex) {
-			t.slots[emptyIndex], emptyIndex = t.slots[index], index
+		if uint(index-array.getHomeIndex(slots[index])) >= uint(index-emptyIndex) {
+			slots[emptyIndex], emptyIndex = slots[index], index
 		}
 	}
-	t.slots[emptyIndex] = 0
+	slots[emptyIndex] = 0
 	t.rowCount--
-	if t.rowCount*3+minSlotCount < len(t.slots) {
-		t.resizeSlots(t.rowCount)
+	if array.usedCount--; int(array.usedCount)*3+minSlotCount < len(slots) {
+		t.resizeSlots(array, int(array.usedCount))
 	}
 }
 
 // computeSlotCount returns the number of slots of which rowCount rows use three quarters.
 func computeSlotCount(rowCount int) int { return max(rowCount*4/3, minSlotCount) }
 
-func (t *table) resizeSlots(rowCount int) {
-	oldSlots := t.slots
-	t.slots = make([]uint64, computeSlotCount(rowCount))
+// resizeSlots prepares array for rowCount rows, or replaces it with parts.
+func (t *table) resizeSlots(array *slotArray, rowCount int) {
+	oldSlots := array.slots
+	t.slotCount -= len(oldSlots)
+	if t.parts == nil && computeSlotCount(rowCount) > maxSmallSlotCount {
+		t.small, t.parts = slotArray{}, new([1 << partBits]slotArray)
+		for index := range t.parts {
+			t.allocateSlots(&t.parts[index], rowCount>>partBits, partBits)
+		}
+	} else {
+		t.allocateSlots(array, rowCount, array.prefixBits)
+	}
 	for _, slot := range oldSlots {
 		if slot == 0 {
 			continue
 		}
-		index := t.getHomeIndex(slot)
-		for t.slots[index] != 0 {
-			index = t.getNextIndex(index)
+		array = t.getArray(slot)
+		index := array.getHomeIndex(slot)
+		for array.slots[index] != 0 {
+			index = array.getNextIndex(index)
 		}
-		t.slots[index] = slot
+		array.slots[index] = slot
+		array.usedCount++
 	}
 }
 
-func (t *table) getMemoryBytes() int { return t.usedBytes + 8*len(t.slots) }
+func (t *table) allocateSlots(array *slotArray, rowCount int, prefixBits uint8) {
+	*array = slotArray{slots: make([]uint64, computeSlotCount(rowCount)), prefixBits: prefixBits}
+	t.slotCount += len(array.slots)
+}
+
+func (t *table) getMemoryBytes() int { return t.usedBytes + 8*t.slotCount }

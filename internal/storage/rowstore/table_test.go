@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,4 +62,25 @@ func TestTableKeepsRowsThatAreRead(t *testing.T) {
 		}
 	}
 	require.Equal(t, 50_000*3/4+hotRowCount, missCount)
+}
+
+func TestTableKeepsItsRowsWhenItSplitsItsSlots(t *testing.T) {
+	t.Parallel()
+	const rowCount = maxSmallSlotCount
+	var rows table
+	for number := range rowCount {
+		key := strconv.AppendInt(nil, int64(number), 10)
+		rows.putRow(hashKey(key), key, model.Value{Data: key, Exists: true})
+	}
+	require.NotNil(t, rows.parts)
+	for range rowCount * 3 / 4 {
+		rows.recycleOldest(false)
+	}
+	for number := range rowCount {
+		key := strconv.AppendInt(nil, int64(number), 10)
+		if value, isFound := rows.getRow(hashKey(key), key); isFound != (number >= rowCount*3/4) || isFound && !bytes.Equal(key, value.Data) {
+			t.Fatalf("row %d has the value %q", number, value.Data)
+		}
+	}
+	require.Less(t, rows.slotCount, rowCount)
 }

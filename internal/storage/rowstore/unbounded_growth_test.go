@@ -5,8 +5,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // Each run overwrites a tenth of the rows, at the end of the key range, and sweeps about four fifths of them.
@@ -24,7 +22,5 @@ func TestValueFilesAreCollectedAcrossFrequentRestarts(t *testing.T) {
 		rows.commitRows()
 	}
 	rows.requireRows(rows.replica.OpenRowView(), rows.expected)
-	knownissue.ExpectFailure(t, "A node always restarts before it has examined all rows of a shard", func(t require.TestingT) {
-		require.Less(t, rows.getSpaceRatio(), 1.25*maxSpaceRatio)
-	})
+	require.Less(t, rows.getSpaceRatio(), 1.25*maxSpaceRatio)
 }

@@ -13,6 +13,8 @@ const (
 	// A value file ends at 1/valueFileDivisor of its shard's files. Space is reclaimed a file at a time, and each takes a descriptor in a scan.
 	valueFileDivisor  = 16
 	minValueFileBytes = 1 << 20
+	// maxValueFileBytes takes a minute to scrub, which a restart repeats.
+	maxValueFileBytes = 256 << 20
 )
 
 // valueAppender writes the large values of one shard's checkpoints, or of one import.
@@ -44,9 +46,13 @@ func (a *valueAppender) storeValue(key, value []byte) ([]byte, error) {
 	return a.stored, err
 }
 
+func (a *valueAppender) isHead(file valuefile.Info) bool {
+	return a.head != nil && a.head.Number == file.Number
+}
+
 // isHeadFull takes the other files of the shard.
 func (a *valueAppender) isHeadFull(files []valuefile.Info) bool {
-	return a.head != nil && a.head.Length >= max(sumLengths(files)/valueFileDivisor, a.store.minValueFileBytes)
+	return a.head != nil && a.head.Length >= max(min(sumLengths(files)/valueFileDivisor, maxValueFileBytes), a.store.minValueFileBytes)
 }
 
 // syncHead makes all stored values durable, and returns their file if there is one. With isLast, later values go to a new file.
@@ -73,6 +79,13 @@ func (a *valueAppender) closeHead() error {
 func sumLengths(files []valuefile.Info) (byteCount int64) {
 	for _, file := range files {
 		byteCount += file.Length
+	}
+	return byteCount
+}
+
+func sumValueBytes(files []valuefile.Info) (byteCount int64) {
+	for _, file := range files {
+		byteCount += file.ValueBytes
 	}
 	return byteCount
 }

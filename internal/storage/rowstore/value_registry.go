@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
@@ -30,6 +28,9 @@ type valueRegistry struct {
 	referenceCounts map[uint64]int
 	// lengths has the same keys.
 	lengths map[uint64]int64
+	// descriptors has up to maxDescriptorCount of these files.
+	descriptors        map[descriptorKey]*sharedFile
+	maxDescriptorCount int
 }
 
 func (r *valueRegistry) isUnconverted(shard model.ShardID) bool {
@@ -114,6 +115,7 @@ func (r *valueRegistry) unpinFiles(files []valuefile.Info) error {
 
 // deleteFiles need not be durable, because Open deletes the files that no shard lists.
 func (r *valueRegistry) deleteFiles(files []valuefile.Info) error {
+	r.closeDescriptors(files)
 	for _, file := range files {
 		if err := r.directory.fileSystem.Remove(r.directory.getPath(file.GetName())); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -139,14 +141,4 @@ func (r *valueRegistry) adoptStoredFiles(isListUnreadable func(model.ShardID) bo
 		r.lastNumber.Store(max(r.lastNumber.Load(), file.Number))
 	}
 	return errors.Join(err, r.deleteFiles(unlisted))
-}
-
-func (r *valueRegistry) openFile(file valuefile.Info) (vfs.File, error) {
-	return r.directory.fileSystem.Open(r.directory.getPath(file.GetName()))
-}
-
-func (r *valueRegistry) newReader(shard model.ShardID) *valuefile.Reader {
-	return &valuefile.Reader{OpenFile: func(number uint64) (vfs.File, error) {
-		return r.openFile(valuefile.Info{Shard: shard, Number: number})
-	}}
 }

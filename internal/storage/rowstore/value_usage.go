@@ -12,6 +12,8 @@ const (
 	samplesPerMinFile = 4
 	// The samples are read when an estimate may be too high by 1/maxErrorDivisor of the file's length.
 	maxErrorDivisor = 8
+	// noSampleInterval exceeds the size of any file.
+	noSampleInterval = 1 << 60
 )
 
 // compressionEstimate describes the values of a file that were live at one sweep.

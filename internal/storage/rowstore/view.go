@@ -3,6 +3,7 @@ package rowstore
 import (
 	"bytes"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -19,17 +20,16 @@ const maxParallelScans = 2
 // view is a key range of a replica at one instant. The loop pins the database's state
 // with an iterator, which takes no I/O. The dirty layers are added to it off the loop.
 type view struct {
-	replica    *replica
-	bounds     pebble.IterOptions
-	valueFiles []valuefile.Info // pinned
-	// skipsValues makes readPairs pass nil as each value.
-	skipsValues   bool
+	replica       *replica
+	bounds        pebble.IterOptions
+	valueFiles    []valuefile.Info // pinned
 	isUnconverted bool
 
 	mutex    sync.Mutex
 	layers   []layer // not yet in overlay
 	overlay  *pebble.Batch
 	iterator *pebble.Iterator // nil once closed
+	cursor   *rowCursor       // nil before the first read
 }
 
 func (r *replica) openView(start, end []byte) *view {
@@ -53,46 +53,51 @@ func (r *replica) openView(start, end []byte) *view {
 	return opened
 }
 
-// readPairs passes visit the next pairs until it returns false, and reports whether any remain.
-func (v *view) readPairs(descending bool, visit func(key, value []byte) bool) (hasMore bool, err error) {
+// readPairs passes visit a cursor at each of the next pairs until it returns false, and reports whether any remain.
+// A descending view must have only records.
+func (v *view) readPairs(descending bool, visit func(*rowCursor) (needsMore bool, _ error)) (hasMore bool, err error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	iterator := v.iterator
-	if iterator == nil {
+	if v.iterator == nil {
 		return true, nil // A closed export must not appear complete.
 	}
-	seekFirst, advance := iterator.First, iterator.Next
-	if descending {
-		seekFirst, advance = iterator.Last, iterator.Prev
-	}
-	if v.layers != nil {
-		writer := layerWriter{shard: v.replica.shard, bounds: &v.bounds}
-		for index := range v.layers {
-			if err := writer.writeLayer(&v.layers[index], escapingSink{v.overlay}, v.overlay); err != nil {
-				return false, err
-			}
-		}
-		v.layers = nil
-		iterator.SetOptions(&v.bounds) // Refreshes the overlay, but not the database's state.
-		seekFirst()
-	}
-	values := v.replica.store.values.newReader(v.replica.shard)
-	values.RejectsEscapes = v.isUnconverted
-	defer func() { err = errors.Join(err, values.Close()) }()
-	for needsMore := true; needsMore && iterator.Valid(); advance() {
-		value, err := iterator.ValueAndErr()
-		if v.skipsValues {
-			value = nil
-		} else if key := iterator.Key(); err == nil && key[shardPrefixBytes] == chunk.RowSpace {
-			value, err = values.ResolveValue(key[keyPrefixBytes:], value)
-		}
-		if err != nil {
+	if v.cursor == nil {
+		if err := v.openCursor(descending); err != nil {
 			return false, err
 		}
-		needsMore = visit(iterator.Key(), value)
 	}
-	return iterator.Valid(), iterator.Error()
+	cursor := v.cursor
+	for needsMore := true; needsMore && cursor.isValid(); cursor.advance() {
+		if needsMore, err = visit(cursor); err != nil {
+			return false, err
+		}
+	}
+	return cursor.isValid(), cursor.getError()
 }
+
+func (v *view) openCursor(descending bool) error {
+	writer := layerWriter{shard: v.replica.shard, bounds: &v.bounds}
+	for index := range v.layers {
+		if err := writer.writeLayer(&v.layers[index], escapingSink{v.overlay}, v.overlay); err != nil {
+			return err
+		}
+	}
+	v.layers = nil
+	v.iterator.SetOptions(&v.bounds) // Refreshes the overlay, but not the database's state.
+	v.cursor = v.replica.store.newRowCursor(v.replica.shard, v.iterator, v.isUnconverted)
+	v.cursor.limit = storage.PageLimit{RowCount: math.MaxInt, ByteCount: chunk.TargetBytes}
+	if descending {
+		v.cursor.iterator = descendingIterator{v.iterator}
+		v.iterator.Last()
+	} else {
+		v.iterator.First()
+	}
+	return nil
+}
+
+type descendingIterator struct{ *pebble.Iterator }
+
+func (i descendingIterator) Next() bool { return i.Prev() }
 
 func (v *view) release() error {
 	v.mutex.Lock()
@@ -101,7 +106,10 @@ func (v *view) release() error {
 		return nil
 	}
 	v.replica.store.resources.Delete(v)
-	_ = v.iterator.Close() // It repeats the error that readPairs has returned.
+	if v.cursor != nil {
+		v.cursor.dropWindow()
+	}
+	_ = v.iterator.Close() // readPairs has returned its error if that concerned a pair that the caller needed.
 	v.iterator = nil
 	return errors.Join(v.overlay.Close(), v.replica.store.values.unpinFiles(v.valueFiles))
 }
@@ -131,9 +139,10 @@ func (r *replica) ScanRecords(start, end []byte, limit int, descending bool, don
 	scanned := r.openView(makeKey(r.shard, chunk.RecordSpace, start), makeKey(r.shard, chunk.RecordSpace, end))
 	var records []storage.Record
 	r.runScan(func() error {
-		_, err := scanned.readPairs(descending, func(key, value []byte) bool {
-			records = append(records, storage.Record{Key: bytes.Clone(key[keyPrefixBytes:]), Value: bytes.Clone(value)})
-			return len(records) < limit
+		_, err := scanned.readPairs(descending, func(cursor *rowCursor) (bool, error) {
+			value, err := cursor.readValue()
+			records = append(records, storage.Record{Key: bytes.Clone(cursor.getKey()[keyPrefixBytes:]), Value: bytes.Clone(value)})
+			return len(records) < limit, err
 		})
 		return errors.Join(err, scanned.release())
 	}, func(err error) {
@@ -185,9 +194,13 @@ func (e exporter) ReadChunk(done func([]byte, bool, error)) {
 			}
 			e.estimatedBytes.Store(e.dirtyBytes + storedBytes)
 		}
-		hasMore, err = e.readPairs(false, func(key, value []byte) bool {
-			data = chunk.AppendPair(data, key[shardPrefixBytes:], value)
-			return len(data) < chunk.TargetBytes
+		hasMore, err = e.readPairs(false, func(cursor *rowCursor) (bool, error) {
+			value, err := cursor.readValue()
+			if data = chunk.AppendPair(data, cursor.getKey()[shardPrefixBytes:], value); len(data) < chunk.TargetBytes {
+				return true, err
+			}
+			cursor.continueScan(e.valueFiles)
+			return false, err
 		})
 		data = chunk.AppendChecksum(data)
 		return err

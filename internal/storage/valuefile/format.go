@@ -55,24 +55,25 @@ func ParseName(name string) (info Info, isValid bool) {
 
 // Pointer locates a value.
 type Pointer struct {
-	blockAddress
+	BlockAddress
 	ValueBytes int
 }
 
-type blockAddress struct {
+// BlockAddress locates a block.
+type BlockAddress struct {
 	FileNumber uint64
-	offset     int64
+	Offset     int64
 }
 
 // computeChecksum includes the address, so that a block in the wrong position is invalid.
-func (a blockAddress) computeChecksum(data []byte) uint32 {
+func (a BlockAddress) computeChecksum(data []byte) uint32 {
 	const oddMultiplier = 0x9e3779b1
-	return crc32.Update(uint32(a.FileNumber)*oddMultiplier+uint32(a.offset), checksumTable, data)
+	return crc32.Update(uint32(a.FileNumber)*oddMultiplier+uint32(a.Offset), checksumTable, data)
 }
 
 // AppendTo appends the stored form of p.
 func (p Pointer) AppendTo(buffer []byte) []byte {
-	return appendFields(append(buffer, pointerTag...), p.FileNumber, uint64(p.offset), uint64(p.ValueBytes))
+	return AppendFields(append(buffer, pointerTag...), p.FileNumber, uint64(p.Offset), uint64(p.ValueBytes))
 }
 
 // ParsePointer reports whether a stored value is a pointer.
@@ -82,8 +83,8 @@ func ParsePointer(stored []byte) (pointer Pointer, isPointer bool) {
 		return Pointer{}, false
 	}
 	var fields [3]uint64
-	rest, isPointer = cutFields(rest, fields[:])
-	return Pointer{blockAddress{fields[0], int64(fields[1])}, int(fields[2])}, isPointer && len(rest) == 0 && fields[2] <= model.MaxValueBytes
+	rest, isPointer = CutFields(rest, fields[:])
+	return Pointer{BlockAddress{fields[0], int64(fields[1])}, int(fields[2])}, isPointer && len(rest) == 0 && fields[2] <= model.MaxValueBytes
 }
 
 // EscapeValue returns the stored form of a value that is not in a file.
@@ -96,9 +97,9 @@ func EscapeValue(value []byte) []byte {
 
 // AppendList appends the encoding of files, which belong to one shard.
 func AppendList(buffer []byte, files []Info) []byte {
-	buffer = appendFields(buffer, uint64(len(files)))
+	buffer = AppendFields(buffer, uint64(len(files)))
 	for _, file := range files {
-		buffer = appendFields(buffer, file.Number, uint64(file.Length), uint64(file.ValueBytes))
+		buffer = AppendFields(buffer, file.Number, uint64(file.Length), uint64(file.ValueBytes))
 	}
 	return buffer
 }
@@ -106,22 +107,24 @@ func AppendList(buffer []byte, files []Info) []byte {
 // CutList decodes the result of AppendList at the start of data.
 func CutList(data []byte, shard model.ShardID) (files []Info, rest []byte, isValid bool) {
 	var fields [3]uint64
-	rest, isValid = cutFields(data, fields[:1])
+	rest, isValid = CutFields(data, fields[:1])
 	for count := fields[0]; isValid && count > 0; count-- {
-		rest, isValid = cutFields(rest, fields[:])
+		rest, isValid = CutFields(rest, fields[:])
 		files = append(files, Info{Shard: shard, Number: fields[0], Length: int64(fields[1]), ValueBytes: int64(fields[2])})
 	}
 	return files, rest, isValid
 }
 
-func appendFields(buffer []byte, fields ...uint64) []byte {
+// AppendFields appends varints.
+func AppendFields(buffer []byte, fields ...uint64) []byte {
 	for _, field := range fields {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
 	return buffer
 }
 
-func cutFields(data []byte, fields []uint64) (rest []byte, isValid bool) {
+// CutFields fills fields from the varints at the start of data.
+func CutFields(data []byte, fields []uint64) (rest []byte, isValid bool) {
 	for index := range fields {
 		field, size := binary.Uvarint(data)
 		if size <= 0 {

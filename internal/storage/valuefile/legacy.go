@@ -23,7 +23,7 @@ func MayBeEscaped(stored []byte) bool {
 func (r *Reader) VerifyPointer(key, stored []byte, files []Info) (bool, error) {
 	pointer, isPointer := ParsePointer(stored)
 	index := slices.IndexFunc(files, func(file Info) bool { return file.Number == pointer.FileNumber })
-	if !isPointer || index < 0 || pointer.offset < 0 || pointer.offset >= files[index].Length {
+	if !isPointer || index < 0 || pointer.Offset < 0 || pointer.Offset >= files[index].Length {
 		return false, nil
 	}
 	if _, err := r.ResolveValue(key, stored); err == nil || errors.As(err, new(syscall.Errno)) {

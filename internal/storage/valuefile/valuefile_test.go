@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,7 +35,7 @@ func writeFile(t *testing.T, codec compression.Codec, values ...[]byte) (content
 }
 
 func openReader(content []byte) *Reader {
-	return &Reader{OpenFile: func(uint64) (vfs.File, error) { return vfs.NewMemFile(content), nil }}
+	return &Reader{OpenFile: func(uint64) (File, error) { return vfs.NewMemFile(content), nil }}
 }
 
 func TestFormatIsStable(t *testing.T) {
@@ -54,12 +55,51 @@ func TestValuesOfAllSizesRoundTrip(t *testing.T) {
 		content, info, pointers := writeFile(t, codec, values...)
 		require.NoError(t, VerifyFile(bytes.NewReader(append(content, "torn end"...)), info))
 		reader := openReader(content)
-		for range 2 { // The second pass exceeds maxCachedBytes.
-			for index, expected := range values {
-				value, err := reader.ResolveValue(fmt.Append(nil, index), pointers[index])
-				require.NoError(t, err)
-				require.True(t, bytes.Equal(expected, value), "codec %d, value %d", codec, index)
-			}
+		batch := NewBatch(NewReadPool(), reader.OpenFile)
+		for index := range slices.Backward(values) {
+			pointer, _ := ParsePointer(pointers[index])
+			batch.AddValue(fmt.Append(nil, index), pointer)
+		}
+		batch.Start()
+		for index, expected := range values {
+			value, err := reader.ResolveValue(fmt.Append(nil, index), pointers[index])
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(expected, value), "codec %d, value %d", codec, index)
+			value, err = batch.WaitForValue(len(values) - 1 - index)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(expected, value), "codec %d, value %d of the batch", codec, index)
+		}
+		batch.Close()
+
+		var listed [][]byte
+		for offset, err := int64(0), error(nil); offset < info.Length; {
+			offset, err = reader.ListKeys(BlockAddress{info.Number, offset}, info.Length, 3<<20, func(key []byte, pointer Pointer) {
+				require.Equal(t, fmt.Sprint(len(listed)), string(key))
+				listed = append(listed, pointer.AppendTo(nil))
+			})
+			require.NoError(t, err)
+		}
+		require.Equal(t, pointers, listed)
+	}
+}
+
+func TestDamagedBlockFailsOnlyItsValuesOfABatch(t *testing.T) {
+	value := bytes.Repeat([]byte("v"), maxBlockBytes/2)
+	content, _, pointers := writeFile(t, compression.None, value, value, value, value)
+	content[len(content)/4+100] ^= 1
+	batch := NewBatch(NewReadPool(), openReader(content[:len(content)*5/8]).OpenFile)
+	defer batch.Close()
+	for index, stored := range pointers {
+		pointer, _ := ParsePointer(stored)
+		batch.AddValue(fmt.Append(nil, index), pointer)
+	}
+	batch.Start()
+	for index, expected := range []string{"", "checksum", "truncated", "truncated"} {
+		if actual, err := batch.WaitForValue(index); expected == "" {
+			require.NoError(t, err)
+			require.Equal(t, value, actual)
+		} else {
+			require.ErrorContains(t, err, expected)
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (w *Writer) AddValue(key, value []byte) (_ Pointer, err error) {
 	}
 	w.content, w.isDirty = chunk.AppendPair(bufferpool.Grow(w.content, computePairBound(len(key), len(value))), key, value), true
 	w.ValueBytes += int64(len(value))
-	return Pointer{blockAddress{w.Number, w.Length}, len(value)}, err
+	return Pointer{BlockAddress{w.Number, w.Length}, len(value)}, err
 }
 
 func computePairBound(keyBytes, valueBytes int) int {
@@ -54,7 +54,7 @@ func (w *Writer) finishBlock() {
 	w.blocks = w.appendFrame(append(w.blocks, make([]byte, blockHeaderBytes)...), w.content)
 	block := w.blocks[start:]
 	binary.LittleEndian.PutUint32(block[4:], uint32(len(block)-blockHeaderBytes))
-	binary.LittleEndian.PutUint32(block, blockAddress{w.Number, w.Length}.computeChecksum(block[4:]))
+	binary.LittleEndian.PutUint32(block, BlockAddress{w.Number, w.Length}.computeChecksum(block[4:]))
 	w.Length += int64(len(block))
 	w.content = w.content[:0]
 }
