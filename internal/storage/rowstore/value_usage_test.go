@@ -12,17 +12,16 @@ import (
 
 func TestValueFilesStayBoundedWithMixedCompressibility(t *testing.T) {
 	t.Parallel()
-	const rowCount, checkpointCount, maxCompressedBytes = 20, 100, 100
-	rows := openLargeRows(t, vfs.NewMem())
-	var peakBytes int64
+	const rowCount, checkpointCount = 20, 100
+	rows, document := openLargeRows(t, vfs.NewMem()), make([]byte, 2*rowCount*largeValueBytes)
+	compressedBytes := len(rows.shared.options.Scheduler.AppendFrame(nil, document))
 	for index := range checkpointCount {
-		rows.replica.Write(fmt.Append(nil, "document", index), model.Value{Data: make([]byte, 2*rowCount*largeValueBytes), Exists: true})
+		rows.replica.Write(fmt.Append(nil, "document", index), model.Value{Data: document, Exists: true})
 		for number := range rowCount {
 			rows.writeRow(number)
 		}
 		rows.commitRows()
-		peakBytes = max(peakBytes, rows.shared.values.sumDiskBytes())
+		liveBytes := rowCount*largeValueBytes + (index+1)*compressedBytes
+		require.Less(t, float64(rows.shared.values.sumDiskBytes())/float64(liveBytes), 1.25*maxSpaceRatio, "checkpoint %d", index)
 	}
-	const liveBytes = rowCount*largeValueBytes + checkpointCount*maxCompressedBytes
-	require.Less(t, peakBytes, int64(1.25*maxSpaceRatio*liveBytes))
 }
