@@ -166,6 +166,9 @@ func (d *Detector) RemoveWait(txn TxnID) Rank {
 	return wait.Floor
 }
 
+// IsResolving reports whether Close would cancel a resolution, or wait for a pin.
+func (d *Detector) IsResolving() bool { return len(d.resolver.attempts)+len(d.pinner.pins.sets) > 0 }
+
 // Close stops detection, and calls done, possibly at once, when no pin remains.
 // Until then the host must keep its waits and grants, and should deliver unpin messages.
 // A second call replaces done.

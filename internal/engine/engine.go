@@ -9,6 +9,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/balancer"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/health"
@@ -57,6 +58,7 @@ type Engine struct {
 	clockSync   *clockSync
 	health      *health.Agent
 	healthLevel health.Level
+	balancer    *balancer.Agent
 	codec       codec.Codec
 	history     replication.NodeHistory
 	leaderInfo  wire.LeaderInfo
@@ -93,6 +95,7 @@ func New(options Options) (*Engine, error) {
 	}
 	e.clockSync = startClockSync(options, e.replication)
 	e.startHealthAgent(options, events)
+	e.balancer = balancer.StartAgent(balancer.Options{Context: context, Cluster: cluster, Replicas: e.replication, Tables: e.shards})
 	return e, nil
 }
 
@@ -147,9 +150,13 @@ func (e *Engine) CanDeliverEarly(envelope wire.Envelope) bool {
 func (e *Engine) dispatchMessage(from model.NodeID, envelope wire.Envelope) error {
 	switch kind := envelope.Kind; {
 	case kind >= wire.FirstReplicationKind:
+		e.balancer.ObserveMessage(envelope)
 		return e.replication.Deliver(from, envelope)
 	case kind < wire.FirstCoordinatorKind:
+		e.balancer.ObserveMessage(envelope)
 		return e.shards.Deliver(from, envelope)
+	case kind.IsBalancer():
+		return e.balancer.Deliver(from, envelope)
 	case kind.IsHealth():
 		return e.health.Deliver(from, envelope)
 	case kind == wire.KindLeaderInfo:
@@ -226,6 +233,9 @@ func (e *Engine) Snapshots() *snapshot.Driver { return e.snapshots }
 
 // Shards returns the loop's shard replicas.
 func (e *Engine) Shards() *shard.Set { return e.shards }
+
+// Balancer returns the loop's part of the load balancer.
+func (e *Engine) Balancer() *balancer.Agent { return e.balancer }
 
 // Replication returns the loop's Raft groups.
 func (e *Engine) Replication() *replication.Host { return e.replication }

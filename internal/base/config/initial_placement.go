@@ -7,7 +7,7 @@ import (
 )
 
 // GetInitialReplicas returns the nodes that host shard when the cluster is created:
-// three, or all if there are fewer. The first is the preferred leader. Leaders are
+// three, or all if there are fewer. The first campaigns first, and so becomes the leader. Leaders are
 // spread evenly, and so are the followers of each node's shards.
 //
 // The result is the first membership of the shard's Raft group, so it must never change for an existing cluster.

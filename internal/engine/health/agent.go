@@ -26,6 +26,7 @@ type RunQueueWait struct {
 	PerSlice, PerWakeUp time.Duration
 	// Steal is the part of both that the hypervisor causes, whatever the load is.
 	Steal time.Duration
+	Usage loop.CPUUsage
 }
 
 // minSharedCoreWait is the wait per wake-up from which threads take turns on their cores.
@@ -92,6 +93,7 @@ func (a *Agent) runTick() {
 	sample := loopSample{Usage: context.Usage, RaftPeers: a.options.ListRaftPeers()}
 	wait := a.options.GetRunQueueWait()
 	context.Usage, context.CPUWait, context.LacksCores = loop.Usage{}, wait.PerWakeUp, wait.PerWakeUp-wait.Steal >= minSharedCoreWait
+	context.CPUUsage = wait.Usage
 	sample.SyncLatency = max(a.options.RaftLogSyncs.takeSample(context.Now()), a.options.EventLogSyncs.takeSample(context.Now())/eventLogDivisor)
 	sample.StallTime = a.options.EventLogSyncs.getPendingTime(context.Now())
 	if a.monitor == nil {

@@ -36,6 +36,9 @@ type Context struct {
 	CPUWait time.Duration
 	// LacksCores reports that other threads of this machine cause a notable CPUWait.
 	LacksCores bool
+	CPUUsage   CPUUsage
+	// BusyTime is how long the finished iterations took, including their waits for a core.
+	BusyTime time.Duration
 	// OtherDelay is the longer of the delays of client calls, and of this node's packets outside the process.
 	OtherDelay time.Duration
 	// ClusterHistory identifies the cluster history of all shards that this loop leads or has a route to, or is 0 if there is none yet.
@@ -64,6 +67,16 @@ type Context struct {
 	// dirtyFrames and urgentFrames index frames. They may repeat an index, or name a drained frame.
 	dirtyFrames, urgentFrames []int
 	releaseTimer              *timers.Timer
+}
+
+// CPUUsage describes the process in the last few hundred milliseconds.
+type CPUUsage struct {
+	// Demand is the time that its threads ran or lost to a hypervisor, as a share of the time of CoreCount cores.
+	// It omits their waits in the run queue, which vary tenfold with the phases of the collector.
+	Demand    float64
+	CoreCount float64
+	// StolenShare is the part of the cores' working time that a hypervisor took.
+	StolenShare float64
 }
 
 // Usage describes a loop's work since package health last reset it.

@@ -20,11 +20,16 @@ func ComputeRoutePeriod(loopCount, initialNodeCount int) int {
 // FindLoop returns the index of this node's loop for route. A loop's index is a route to itself.
 // Unlike the other methods, it is safe on any goroutine.
 func (c *Context) FindLoop(route wire.Route) int {
+	return FindLoop(route, c.LoopCount, c.RoutePeriod)
+}
+
+// FindLoop is Context.FindLoop for any node.
+func FindLoop(route wire.Route, loopCount, routePeriod int) int {
 	index := int(route)
-	if c.RoutePeriod > 0 {
-		index += index / c.RoutePeriod
+	if routePeriod > 0 {
+		index += index / routePeriod
 	}
-	return index % c.LoopCount
+	return index % loopCount
 }
 
 // OwnsShard reports whether this node's replica of shard belongs to this loop.

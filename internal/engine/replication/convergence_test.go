@@ -23,30 +23,12 @@ func TestLearnerWithStalledLogIsNotPromoted(t *testing.T) {
 	c.requireConvergence()
 }
 
-func TestLeadershipWaitsForThePreferredReplica(t *testing.T) {
-	c := newSettledCluster(t, 1, 3, 1)
-	c.getNode(1).host.SetDraining(true)
-	c.getNode(2).host.SetDraining(true)
-	c.runFor(time.Second)
-	c.getNode(2).host.SetDraining(false)
-	c.runFor(time.Second)
-	c.getNode(1).host.SetDraining(false)
-	leader := c.getNode(3).host.slots[0].replica.driver.leadership
-	c.waitUntil(3*time.Second, func() bool { return leader.followers.get(2).healthyTicks == minHealthyTicks-3 })
-	expectedCount := c.countLeaderships() + 1
-	c.getNode(1).disk.log.SetStalled(true) // It lags at the instant when node 2 becomes ready.
-	c.runFor(4 * c.config.Timers.Heartbeat)
-	c.getNode(1).disk.log.SetStalled(false)
-	c.requireConvergence()
-	require.Equal(t, expectedCount, c.countLeaderships())
-}
-
 func TestCongestionOverlapsTheAvoidanceOfASlowDisk(t *testing.T) {
-	c := newSettledCluster(t, 1, 3, 1)
-	preferred := c.getNode(1)
-	preferred.diskDelay = time.Second
-	c.waitUntil(5*time.Second, func() bool { return c.areShardsServingWithout(preferred) })
-	preferred.diskDelay, c.networkDelay = time.Millisecond, 30*time.Millisecond
+	c := newSettledCluster(t, 1, 3, 3)
+	slow := c.getNode(1)
+	slow.diskDelay = time.Second
+	c.waitUntil(5*time.Second, func() bool { return c.areShardsServingWithout(slow) })
+	slow.diskDelay, c.networkDelay = time.Millisecond, 30*time.Millisecond
 	const probationTime = 10 * time.Second
 	c.waitUntil(probationTime+minHealthyTicks*c.config.Timers.Heartbeat+time.Second, c.isSettled)
 }

@@ -54,8 +54,8 @@ func TestDamagedLeadersOnAllNodesHandOverAndAreRepaired(t *testing.T) {
 	c.requireConvergence()
 	stats := c.sumStats()
 	require.EqualValues(t, 3, stats.SnapshotsInstalled)
-	require.EqualValues(t, 2*3, stats.HandoversStarted)
-	require.Equal(t, 12+2*3, c.countLeaderships())
+	require.EqualValues(t, 3, stats.HandoversStarted, "each node has passed one shard to the next, so none needs to return")
+	require.Equal(t, 12+3, c.countLeaderships())
 }
 
 func TestOneIntactReplicaRepairsTwoEvenIfItLags(t *testing.T) {

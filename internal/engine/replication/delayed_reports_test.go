@@ -58,7 +58,7 @@ func TestWatermarkThatOvertakesReportsCausesNoAcceptedLoss(t *testing.T) {
 			restarted := c.getNode(3).host.findReplica(0)
 			c.waitUntil(10*time.Second, func() bool { return restarted.recovery.phase == recoveryCollecting })
 			c.runFor(100 * time.Millisecond)
-			require.NoError(t, c.getNode(1).host.ChangeReplicas(0, []model.NodeID{2, 1, 3}))
+			c.moveLeader(2)
 			c.delayMainLane(3, func() {
 				require.False(t, restarted.recovery.isRefused)
 				require.Empty(t, restarted.log.state.branches)

@@ -133,15 +133,15 @@ func (e *election) expireLeader() {
 	e.scheduleCampaign()
 }
 
-// scheduleCampaign starts a pre-vote if one is due, after a delay for each preferred replica other than the silent leader.
+// scheduleCampaign starts a pre-vote if one is due, after a delay for each replica of a lower rank other than the silent leader.
 // A replica on an occupied node is the last.
 func (e *election) scheduleCampaign() {
 	remainder, isDue := e.getTimeoutRemainder()
 	if !isDue || e.campaignTimer.IsPending() {
 		return
 	}
-	rank := e.log.membership.getPreference(e.env.self)
-	if e.log.membership.getPreference(e.leader) < rank {
+	rank := e.log.membership.getCampaignRank(e.env.self)
+	if e.log.membership.getCampaignRank(e.leader) < rank {
 		rank--
 	}
 	if e.env.isOccupied {

@@ -54,7 +54,7 @@ func logDurations(t *testing.T, measure func(seed uint64) time.Duration) {
 	t.Logf("median %v, maximum %v", durations[len(durations)/2], slices.Max(durations))
 }
 
-func TestBootstrapElectsPreferredLeaders(t *testing.T) {
+func TestBootstrapElectsEvenlySpreadLeaders(t *testing.T) {
 	for nodeCount := 1; nodeCount <= 5; nodeCount++ {
 		c := newSettledCluster(t, 1, nodeCount, 10)
 		c.requireConvergence()

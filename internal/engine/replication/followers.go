@@ -25,6 +25,7 @@ type follower struct {
 	node                 model.NodeID
 	acknowledgedSendTime time.Duration // of the latest heartbeat that it has answered
 	unresponsiveTicks    int
+	inheritedSilentTicks int // see silence
 	acceptsLeadership    bool
 	isOccupied           bool // see environment.isOccupied
 	damage               storage.Damage

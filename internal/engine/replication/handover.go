@@ -9,15 +9,9 @@ import (
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
-const (
-	// minHealthyTicks is how long a node must be healthy before leaders return to it.
-	minHealthyTicks    = 30
-	handoverRetryTicks = 10
-	// nodesPerReturnTick spreads the returns in a large cluster, where each costs a packet on every node.
-	nodesPerReturnTick = 10
-)
+const handoverRetryTicks = 10
 
-// handoverPlanner moves a leadership away from an unfit replica, and toward the first healthy one of the desired replicas.
+// handoverPlanner moves a leadership away from a replica that drains, is damaged, is avoided or is no longer desired.
 type handoverPlanner struct {
 	env             *environment
 	log             *replicaLog
@@ -32,28 +26,21 @@ type handoverPlanner struct {
 type handoverPlan struct {
 	target    model.NodeID // 0 if the leader stays
 	isAvoided bool
-	// isUrgent means that the leader drains, is damaged or is avoided. Any voter may then be the target.
-	isUrgent bool
+}
+
+func (p *handoverPlanner) canStart() bool {
+	return !p.transfer.isActive() && p.env.tickCount >= p.nextAttemptTick && p.reconfiguration.isIdle()
 }
 
 func (p *handoverPlanner) planHandover() (plan handoverPlan) {
-	if p.transfer.isActive() || p.env.tickCount < p.nextAttemptTick {
-		return plan
-	}
+	mustLeave, members := p.mustLeaveNode(), &p.log.membership
 	plan.isAvoided = p.env.health == health.Avoided && p.followers.hasBetterLeader()
-	if !p.reconfiguration.isIdle() {
+	if !p.canStart() || !mustLeave && !plan.isAvoided {
 		return plan
 	}
-	members := &p.log.membership
-	mustLeave := p.mustLeaveNode()
-	plan.isUrgent = p.isUnfit() || plan.isAvoided
-	candidates := members.Desired[:members.getPreference(p.env.self)]
-	if plan.isUrgent {
+	candidates := members.Desired
+	if p.isUnfit() || plan.isAvoided {
 		candidates = removeNode(slices.Concat(members.Desired, members.Voters), p.env.self)
-	}
-	if !mustLeave && !plan.isAvoided {
-		plan.target = p.findPreferredVoter(candidates)
-		return plan
 	}
 	plan.target = cmp.Or(
 		p.findCaughtUpVoter(candidates, func(f *follower) bool { return f.healthyTicks > 0 && !f.isOccupied }),
@@ -76,24 +63,6 @@ func (p *handoverPlanner) isUnfit() bool {
 
 func (p *handoverPlanner) mustLeaveNode() bool {
 	return p.isUnfit() || !slices.Contains(p.log.membership.Desired, p.env.self)
-}
-
-// findPreferredVoter returns the first healthy voter of candidates once it is ready to lead, or 0. It passes over
-// none that is merely not ready yet: a less preferred leader would count that voter's healthyTicks from 0 again.
-func (p *handoverPlanner) findPreferredVoter(candidates []model.NodeID) model.NodeID {
-	if p.env.hasSpareNodes() { // A move between two substitutes would balance nothing.
-		candidates = candidates[:min(len(candidates), 1)]
-	}
-	minTicks := minHealthyTicks + int(p.log.state.shard)%max(len(p.env.cluster.Nodes)/nodesPerReturnTick, 1)
-	for _, node := range candidates {
-		if f := p.followers.get(node); f.healthyTicks > 0 && slices.Contains(p.log.membership.Voters, node) {
-			if f.isCaughtUp && f.healthyTicks >= minTicks {
-				return node
-			}
-			break
-		}
-	}
-	return 0
 }
 
 func isLessDamaged(left, right storage.Damage) bool {

@@ -14,6 +14,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/nodehistory"
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/balancer"
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
@@ -78,6 +79,8 @@ type testNode struct {
 	host        *Host // nil while the node is down
 	links       *credit.Links
 	health      *health.Agent
+	balancer    *balancer.Agent
+	cpuDemand   float64
 	context     *loop.Context
 	machines    map[model.ShardID]*testMachine
 	clockRate   float64
@@ -176,12 +179,16 @@ func (c *testCluster) transmitFrame(route link, lane wire.Lane, frame []byte) {
 }
 
 func (n *testNode) deliverMessage(from model.NodeID, envelope wire.Envelope) error {
+	if envelope.Kind.IsBalancer() {
+		return n.balancer.Deliver(from, envelope)
+	}
 	if envelope.Kind.IsHealth() {
 		return n.health.Deliver(from, envelope)
 	}
 	if envelope.Kind == wire.KindCreditMarker || envelope.Kind == wire.KindFragment {
 		return n.links.Deliver(from, envelope, n.host.Deliver)
 	}
+	n.balancer.ObserveMessage(envelope)
 	return n.host.Deliver(from, envelope)
 }
 
@@ -222,11 +229,17 @@ func (n *testNode) start() {
 			startTime := n.context.Now()
 			host.options.Log.Sync(func() { done(n.context.Now()-startTime, nil) })
 		},
-		GetRunQueueWait: func() health.RunQueueWait { return health.RunQueueWait{} },
+		GetRunQueueWait: func() health.RunQueueWait { return health.RunQueueWait{Usage: loop.CPUUsage{Demand: n.cpuDemand}} },
 		OnChange:        func(status health.Status) { host.SetHealth(status) },
 	})
+	n.balancer = balancer.StartAgent(balancer.Options{Context: n.context, Cluster: c.config, Replicas: host, Tables: emptyTables{}})
 	n.runIteration()
 }
+
+type emptyTables struct{}
+
+func (emptyTables) IsCheapToMove(model.ShardID) bool { return true }
+func (emptyTables) IsResolving(model.ShardID) bool   { return false }
 
 func (n *testNode) scheduleDiskCallback(callback func()) {
 	context := n.context

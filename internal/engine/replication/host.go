@@ -18,9 +18,8 @@ import (
 const MaxReplicaCount = 5
 
 const (
-	// Handovers that a Host starts per tick. An avoided node starts all at once, because each shard that waits delays its cycles.
-	maxBalancingHandovers = 2
-	maxUrgentHandovers    = 32
+	// A Host starts maxHandoversPerTick. An avoided node starts all at once, because each shard that waits delays its cycles.
+	maxHandoversPerTick = 32
 	// checkpointRoundTicks spreads checkpoints that are due together over this many ticks.
 	checkpointRoundTicks = 10
 )
@@ -212,8 +211,8 @@ func (h *Host) ListPeers() (nodes []model.NodeID) {
 	return nodes
 }
 
-// ChangeReplicas starts to move shard, which this Host must lead, to the desired nodes; the
-// first is the preferred leader. Once ReplicaStatus.Desired shows the list it is replicated,
+// ChangeReplicas starts to move shard, which this Host must lead, to the desired nodes.
+// Once ReplicaStatus.Desired shows the list it is replicated,
 // and any later leader completes the move. Until then the caller should repeat the call.
 func (h *Host) ChangeReplicas(shard model.ShardID, desired []model.NodeID) error {
 	if len(desired) > MaxReplicaCount || !isNodeSet(desired) {
@@ -263,11 +262,7 @@ func (h *Host) startHandovers() {
 		if leader == nil {
 			continue
 		}
-		plan, maxCount := leader.handovers.planHandover(), maxBalancingHandovers
-		if plan.isUrgent {
-			maxCount = maxUrgentHandovers
-		}
-		if plan.target != 0 && (startedCount < maxCount || plan.isAvoided) {
+		if plan := leader.handovers.planHandover(); plan.target != 0 && (startedCount < maxHandoversPerTick || plan.isAvoided) {
 			startedCount++
 			leader.handovers.startHandover(plan)
 		}

@@ -40,6 +40,7 @@ func newLeadership(
 		env: env, raft: node, log: log, peers: peers, followers: &l.followers, streams: &l.streams, proposals: &l.proposals,
 	}
 	l.followers = followerSet{env: env, raft: node, log: log, lacksRows: !applier.hasRows, previousCommitIndex: log.getCommitIndex()}
+	l.followers.inheritSilences(peers.silences)
 	l.reconfiguration = reconfiguration{
 		self: env.self, log: log, followers: &l.followers, proposals: &l.proposals, getDamage: applier.getDamage,
 		barrierIndex: log.memory.getLastIndex() + 1,
@@ -76,7 +77,7 @@ func (l *leadership) isEveryCopyLost(override *Override) bool {
 }
 
 func (l *leadership) runTick() {
-	l.peers.absentVoter = l.followers.findAbsentVoter()
+	l.peers.absentVoter, l.peers.silences = l.followers.findAbsentVoter(), l.followers.appendSilences(l.peers.silences[:0])
 	l.streams.runTick()
 	l.raft.SendHeartbeats()
 	l.transfer.runTick()

@@ -15,7 +15,7 @@ type membership struct {
 	Position position
 	Voters   []model.NodeID
 	Learners []model.NodeID
-	// Desired is the set of voters that leaders work toward, in order of preference for leadership.
+	// Desired is the set of voters that leaders work toward, in the order in which they campaign.
 	Desired []model.NodeID
 }
 
@@ -48,8 +48,8 @@ func (m *membership) getChangeType(node model.NodeID) raftpb.ConfChangeType {
 	}
 }
 
-// getPreference returns the index of node in Desired, or its length if node is absent.
-func (m *membership) getPreference(node model.NodeID) int {
+// getCampaignRank returns the index of node in Desired, or its length if node is absent.
+func (m *membership) getCampaignRank(node model.NodeID) int {
 	if index := slices.Index(m.Desired, node); index >= 0 {
 		return index
 	}

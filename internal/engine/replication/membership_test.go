@@ -122,6 +122,7 @@ func TestOldBackupDoesNotRestoreAFormerMembership(t *testing.T) {
 	c.runFor(5 * time.Second)
 	backup := c.getNode(1).disk.clone()
 	c.moveAllShards(2, 3, 1)
+	c.moveLeader(2)
 	for _, id := range []model.NodeID{4, 5} {
 		c.getNode(id).restartWithDisk(newTestDisk())
 		c.requireConvergence()

@@ -221,14 +221,31 @@ func (c *testCluster) areAllShardsServing() bool {
 	return true
 }
 
-// isSettled reports whether all shards serve from their preferred leaders, and the running
+// isSettled reports whether all shards serve, with evenly spread leaders, and the running
 // nodes have exactly the desired replicas, all recovered.
 func (c *testCluster) isSettled() bool {
 	return c.isSettledExcept(func(*ReplicaStatus) bool { return false })
 }
 
-func hasSlowPreferredLeader(status *ReplicaStatus) bool {
-	return slices.Contains(status.SlowNodes, status.Desired[0])
+func hasSlowNodes(status *ReplicaStatus) bool { return len(status.SlowNodes) > 0 }
+
+func (c *testCluster) hasEvenLeader(status *ReplicaStatus) bool {
+	countLeaders := func(node model.NodeID) uint64 { return c.getNode(node).host.GetStats().Leaders }
+	return slices.Contains(status.Desired, status.Leader) && !slices.ContainsFunc(status.Desired, func(node model.NodeID) bool {
+		return c.getNode(node).host != nil && countLeaders(status.Leader) > countLeaders(node)+1
+	})
+}
+
+// moveLeader returns once target serves shard 0.
+func (c *testCluster) moveLeader(target model.NodeID) {
+	c.t.Helper()
+	c.waitUntil(10*time.Second, func() bool {
+		leader := c.findServingMachine(0)
+		if leader != nil {
+			leader.node.runInput(func() { leader.node.host.HandOver(0, target) })
+		}
+		return leader != nil && leader.node.id == target
+	})
 }
 
 func (c *testCluster) isSettledExcept(mayHaveOtherLeader func(*ReplicaStatus) bool) bool {
@@ -237,7 +254,7 @@ func (c *testCluster) isSettledExcept(mayHaveOtherLeader func(*ReplicaStatus) bo
 	}
 	for shard := range c.shards {
 		status := buildStatus(c.findServingMachine(model.ShardID(shard)).node.host.slots[shard].replica)
-		if status.Leader != status.Desired[0] && !mayHaveOtherLeader(&status) || len(status.Learners)+len(status.LaggingNodes) > 0 {
+		if !c.hasEvenLeader(&status) && !mayHaveOtherLeader(&status) || len(status.Learners)+len(status.LaggingNodes) > 0 {
 			return false
 		}
 		for _, node := range c.nodes {
@@ -276,7 +293,7 @@ func (c *testCluster) waitUntil(timeout time.Duration, condition func() bool) ti
 // requireConvergence checks that the cluster stabilizes, and that all replicas then apply all committed entries.
 func (c *testCluster) requireConvergence() {
 	c.t.Helper()
-	c.waitUntil(20*time.Second, func() bool { return c.isSettledExcept(hasSlowPreferredLeader) })
+	c.waitUntil(20*time.Second, func() bool { return c.isSettledExcept(hasSlowNodes) })
 	const maxProbationTime = 32 * time.Second // after the two relapses for which the faults leave time
 	c.waitUntil(maxProbationTime, c.isSettled)
 	c.isLoadStopped = true

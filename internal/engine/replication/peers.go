@@ -37,6 +37,7 @@ type peerSet struct {
 	known       []*peer
 	// absentVoter is a voter that does not answer the leader, or 0. Heartbeats carry it to the followers.
 	absentVoter model.NodeID
+	silences    []silence
 	// urgentIndex is that of the last entry of the last expedited append, or 0. It affects only latency.
 	urgentIndex uint64
 	// disputeExpiryTick is in the future while a survivor disputes the forced quorum of this group.
@@ -145,7 +146,7 @@ func (p *peerSet) sendToAll(nodes []model.NodeID, message *raftpb.Message) {
 
 func (p *peerSet) sendHeartbeat(message *raftpb.Message, replicatedIndex uint64) {
 	setSendTime(message, p.env.context.Now())
-	p.env.outbound.Heartbeat = heartbeatFields{ReplicatedIndex: replicatedIndex, AbsentVoter: p.absentVoter}
+	p.env.outbound.Heartbeat = heartbeatFields{ReplicatedIndex: replicatedIndex, AbsentVoter: p.absentVoter, Silences: p.silences}
 	p.sendRaftMessage(message)
 }
 

@@ -114,7 +114,7 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 		d.earlierLeases.assumeRenewal()
 		d.election.recordLeaderContact(message.Term)
 		d.log.replicatedIndex = heartbeat.ReplicatedIndex
-		d.peers.absentVoter = heartbeat.AbsentVoter
+		d.peers.absentVoter, d.peers.silences = heartbeat.AbsentVoter, append(d.peers.silences[:0], heartbeat.Silences...)
 	case raftpb.MsgHeartbeatResp:
 		sendTime := takeSendTime(message)
 		if len(d.confirmations.waiters) > 0 { // the library may not see the response

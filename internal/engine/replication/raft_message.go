@@ -33,6 +33,7 @@ type heartbeatFields struct {
 	// ReplicatedIndex, from the leader, is held by all members.
 	ReplicatedIndex uint64
 	AbsentVoter     model.NodeID // see peerSet.absentVoter
+	Silences        []silence
 	// The remaining fields describe the follower.
 	AcceptsLeadership bool
 	IsOccupied        bool
@@ -43,6 +44,7 @@ type heartbeatFields struct {
 func (f *heartbeatFields) Code(c *codec.Codec) {
 	codec.Int(c, &f.ReplicatedIndex)
 	codec.Int(c, &f.AbsentVoter)
+	codec.ReusedSlice(c, &f.Silences, codec.Struct)
 	codec.Bool(c, &f.AcceptsLeadership)
 	codec.Bool(c, &f.IsOccupied)
 	codec.Int(c, &f.Damage)

@@ -40,7 +40,7 @@ func (r *rebuilder) isActive() bool {
 	})
 }
 
-func (r *rebuilder) isSilent(f *follower) bool { return f.unresponsiveTicks > r.env.getRebuildTicks() }
+func (r *rebuilder) isSilent(f *follower) bool { return f.getSilentTicks() > r.env.getRebuildTicks() }
 
 // startSearch reports whether a replica is due for replacement and has candidates.
 func (r *rebuilder) startSearch() (isStarted bool) {
@@ -61,7 +61,7 @@ func (r *rebuilder) startSearch() (isStarted bool) {
 	return r.search != nil
 }
 
-// findZoneDuplicate returns the least preferred replica that should move to another zone, or 0.
+// findZoneDuplicate returns the last replica that should move to another zone, or 0.
 func findZoneDuplicate(zones *config.ZoneMap, desired []model.NodeID) model.NodeID {
 	for index, node := range slices.Backward(desired) {
 		if zones.SharesZone(node, desired[:index]) && zones.CountMissingZones(desired) > 0 {

@@ -121,7 +121,7 @@ func (r *replica) joinGroup(hasLeader bool) {
 	if r.applier.hasRows && r.checkpointer.durable != r.log.applied { // see recovery.startEmpty
 		r.checkpointer.startCheckpoint()
 	}
-	if !hasLeader && r.log.membership.getPreference(r.env.self) == 0 && r.applier.getDamage() == storage.DamageNone {
+	if !hasLeader && r.log.membership.getCampaignRank(r.env.self) == 0 && r.applier.getDamage() == storage.DamageNone {
 		r.election.expireLeader()
 	}
 }

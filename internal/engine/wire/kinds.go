@@ -5,12 +5,13 @@ import "fmt"
 // Kind identifies a message type. Its range selects the receiver.
 type Kind uint8
 
-// The first kind for each receiver. Packages health and replication define the kinds of their ranges.
+// The first kind for each receiver. Packages health, balancer and replication define the kinds of their ranges.
 const (
 	firstShardKind       Kind = 1
 	FirstCoordinatorKind      = firstShardKind + maxFeatureCount*kindsPerFeature
 	FirstRouterKind           = FirstCoordinatorKind + maxFeatureCount*kindsPerFeature
 	FirstHealthKind      Kind = 184
+	FirstBalancerKind    Kind = 196
 	FirstReplicationKind Kind = 200
 	// HeartbeatKind is that of Raft heartbeats and their responses, which a node may repeat for a late event loop.
 	HeartbeatKind Kind = 254
@@ -36,7 +37,10 @@ const (
 	routingKinds
 )
 
-// IsHealth reports whether package health defines the messages of this kind.
+// IsBalancer reports whether package balancer defines the messages of this kind.
+func (k Kind) IsBalancer() bool { return k >= FirstBalancerKind && k < FirstReplicationKind }
+
+// IsHealth reports whether package health or balancer defines the messages of this kind. They are no part of a node's work.
 func (k Kind) IsHealth() bool { return k >= FirstHealthKind && k < FirstReplicationKind }
 
 // KindCount is the size of a table that is indexed by Kind.

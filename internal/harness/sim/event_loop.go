@@ -60,8 +60,10 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	l.engine, err = engine.New(engine.Options{
 		Context: l.context, Cluster: n.cluster, Log: log, Store: store, Registry: n.registry, History: n.history, Events: l.sink,
 		GetRunQueueWait: func() health.RunQueueWait {
-			wait := time.Duration(n.competitorCount) * health.CPUSliceTime
-			return health.RunQueueWait{PerSlice: wait, PerWakeUp: wait}
+			steal := health.CPUSliceTime * time.Duration(n.stolenPercent) / time.Duration(100-n.stolenPercent)
+			wait := time.Duration(n.competitorCount)*health.CPUSliceTime + steal
+			usage := loop.CPUUsage{Demand: n.otherThreadLoad, CoreCount: float64(loopCount), StolenShare: float64(n.stolenPercent) / 100}
+			return health.RunQueueWait{PerSlice: wait, PerWakeUp: wait, Steal: steal, Usage: usage}
 		},
 		WriteScratchFile: func(byteCount int, done func()) { l.transferBytes(int64(max(byteCount, 1)), 1, done) },
 		ProbeDisk:        l.probeDisk,
@@ -220,7 +222,7 @@ func (l *eventLoop) scheduleHeartbeatRepetition(startTime time.Duration) {
 
 // useCPU delays the next iteration by duration.
 func (l *eventLoop) useCPU(duration time.Duration) {
-	duration = duration * time.Duration((100+l.extraCPUPercent)*(1+l.competitorCount)) / 100
+	duration = duration * time.Duration((100+l.extraCPUPercent)*(1+l.competitorCount)) / time.Duration(100-l.stolenPercent)
 	l.busyUntil, l.busyTime = max(l.busyUntil, l.now)+duration, l.busyTime+duration
 }
 

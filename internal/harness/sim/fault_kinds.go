@@ -23,6 +23,7 @@ var faultKinds = []faultKind{
 	{"change-replicas", true, (*faultInjector).changeReplicas},
 	{"clock-step", true, (*faultInjector).stepClock},
 	{"overload", true, (*faultInjector).overloadNode},
+	{"uneven-cpu", true, (*faultInjector).makeCPUUneven},
 	{"false-suspicion", true, (*faultInjector).evacuateHealthyNode},
 	{"delay", false, (*faultInjector).delayFrames},
 	{"link-reset", false, (*faultInjector).resetLinks},

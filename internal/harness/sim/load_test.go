@@ -41,9 +41,14 @@ func TestQueueOfOperationsDoesNotShrinkTheLogWindows(t *testing.T) {
 	t.Parallel()
 	const iops, rowBytes = 300, 16000
 	load := parseLoadCase(t, fmt.Sprintf("--row-bytes %d --iops %d --disk-kib-s 125000 --nodes 3 --shards 24 --loops 1 --bystander-rate 100 --compaction-percent 10 --seconds 10", rowBytes, iops))
-	meter := capacityMeter{load: &load}
+	// One run varies by 15% with the random latencies.
+	const seedCount = 4
+	meter, meanGoodput := capacityMeter{load: &load}, 0.0
+	for load.Seed = 1; load.Seed <= seedCount; load.Seed++ {
+		meanGoodput += meter.measureSustainedGoodput(256, 10*time.Second) / seedCount
+	}
 	const writtenBytesPerCommit = 2 * rowBytes * 2.1 // by the log, checkpoints and compactions
-	require.Greater(t, meter.measureSustainedGoodput(256, 10*time.Second)*writtenBytesPerCommit, iops*bytesPerDiskOperation*0.4)
+	require.Greater(t, meanGoodput*writtenBytesPerCommit, iops*bytesPerDiskOperation*0.4)
 	require.Empty(t, meter.violations)
 }
 

@@ -30,7 +30,11 @@ type node struct {
 
 	isPaused, isDiskStalled bool
 	// extraCPUPercent models a slower processor, and competitorCount other programs that take equal shares of it.
-	extraCPUPercent, competitorCount                        int
+	extraCPUPercent, competitorCount int
+	// stolenPercent of the processor's time is taken by a hypervisor.
+	stolenPercent int
+	// otherThreadLoad is the load of the threads that are not simulated, such as those of sockets. It delays nothing.
+	otherThreadLoad                                         float64
 	queueDelay                                              time.Duration
 	extraDiskLatency, extraSendLatency, extraReceiveLatency time.Duration
 }

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -43,5 +45,16 @@ func bindReport(command *cobra.Command, getReport func(client *admin.Client, arg
 			return err
 		}
 		return errors.Join(writeReport(command.OutOrStdout(), report, *isJSON), report.Err())
+	})
+}
+
+// bindLimitedReport is bindReport for a report whose lists have at most --limit entries.
+func bindLimitedReport[R commandReport](command *cobra.Command, getReport func(ctx context.Context, client *admin.Client, limit int) R) {
+	limit := command.Flags().Int("limit", 10, "entries in each list")
+	bindReport(command, func(client *admin.Client, _ []string) (commandReport, error) {
+		if *limit < 1 {
+			return nil, usageError{fmt.Errorf("--limit is %d; it must be positive", *limit)}
+		}
+		return getReport(command.Context(), client, *limit), nil
 	})
 }

@@ -12,8 +12,8 @@ func newRebalanceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rebalance --config FILE",
 		Short: "Spread replicas and leaders evenly",
-		Long: `Moves as few replicas and leaders as it can to spread them evenly over the nodes that are not drained,
-which must all run, and each shard over different zones.
+		Long: `Moves as few replicas as it can to spread them evenly over the nodes that are not drained,
+which must all run, and each shard over different zones. The nodes then balance their leaders by themselves.
 A replica is deleted only after its replacement has caught up. No transaction ends.`,
 	}
 	bindMoveOperation(command, func(ctx context.Context, operator *placement.Operator) (*placement.View, string, error) {

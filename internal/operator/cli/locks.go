@@ -1,12 +1,9 @@
 package cli
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"github.com/edgechase/edgechase/internal/operator/explain"
-	"github.com/edgechase/edgechase/internal/server/admin"
 )
 
 func init() {
@@ -21,12 +18,6 @@ func newLocksTopCommand() *cobra.Command {
 		Short: "Show the hottest rows, their root blockers and the deepest wait chains",
 		Args:  cobra.NoArgs,
 	}
-	limit := command.Flags().Int("limit", 10, "entries in each list")
-	bindReport(command, func(client *admin.Client, _ []string) (commandReport, error) {
-		if *limit < 1 {
-			return nil, usageError{fmt.Errorf("--limit is %d; it must be positive", *limit)}
-		}
-		return explain.GetContention(command.Context(), client, *limit), nil
-	})
+	bindLimitedReport(command, explain.GetContention)
 	return command
 }

@@ -48,6 +48,7 @@ type Status struct {
 	PendingUpgrade string                 `json:"pending_upgrade,omitempty"`
 	// DelayedClasses have transactions that wait for admission.
 	DelayedClasses []admission.DelayedClass `json:"delayed_classes"`
+	LoadLimits
 }
 
 // GetStatus asks every node for its state. If all answer, a shard has a problem only if repeated queries show it.
@@ -79,6 +80,7 @@ func GetStatus(ctx context.Context, client *admin.Client) *Status {
 		status.Problems = append(status.Problems, err.Error())
 	}
 	status.DelayedClasses = listDelayedClasses(results)
+	status.LoadLimits = rankLoads(results).LoadLimits
 	for index := range results {
 		status.addNode(&cluster.Nodes[index], &results[index])
 	}
@@ -210,7 +212,7 @@ func (s *Status) WriteText(output io.Writer) error {
 		fmt.Fprintf(t, "  stopping or restarting any of these nodes stops shards: %s\n",
 			formatRanges(slices.Sorted(slices.Values(s.CriticalNodes))))
 	}
-	for _, line := range slices.Concat(s.Problems, s.DescribeDelayedClasses()) {
+	for _, line := range slices.Concat(s.Problems, s.DescribeDelayedClasses(), s.DescribeLoad()) {
 		fmt.Fprintf(t, "  %s\n", line)
 	}
 	return t.Flush()

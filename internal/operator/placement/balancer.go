@@ -14,7 +14,7 @@ func (c *nodeCounts) compareNodes(first, second model.NodeID) int { return c[fir
 // shardsByNode lists the shards that each node may pass on, in order of preference.
 type shardsByNode map[model.NodeID][]int
 
-// balancer equalizes the counts of replicas or of leaderships with augmenting paths,
+// balancer equalizes the counts of replicas with augmenting paths,
 // in which each node passes one shard to the next.
 type balancer struct {
 	counts            *nodeCounts

@@ -127,7 +127,7 @@ func (o *Operator) updateStaleNodes(ctx context.Context, view *View) error {
 }
 
 // WaitUntilHealthy returns once any one node may be stopped: all active nodes run with the current node list,
-// and every shard has all its replicas, recovered and caught up, and is served by its preferred leader.
+// and every shard has all its replicas, recovered and caught up, and serves. On idle nodes, it also waits for the leaders to spread.
 func (o *Operator) WaitUntilHealthy(ctx context.Context) (*View, error) {
 	return o.waitUntilHealthyAnd(ctx, func(*View) error { return nil })
 }
@@ -152,6 +152,7 @@ func (o *Operator) waitUntilHealthyAnd(ctx context.Context, check func(*View) er
 			view.checkShards(`have too few replicas; run "cluster rebalance"`,
 				func(s *shardView) bool { return len(s.Desired) < replicaCount }),
 			view.checkShards("are moving a replica or their leader", (*shardView).isMoving),
+			view.checkIdleLeadersAreEven(),
 			check(view),
 			view.checkShards("have a lagging replica, or one whose disk is full or stalled",
 				func(s *shardView) bool { return !containsAll(s.listUsableNodes(), s.Voters) }),

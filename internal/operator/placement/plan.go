@@ -1,4 +1,4 @@
-// Package placement decides which nodes host and lead each shard, and changes a running cluster to match.
+// Package placement decides which nodes host each shard, and changes a running cluster to match.
 //
 // It keeps no state of its own. The goal is the node list in cluster.yaml and the progress is in
 // the Raft groups, so an interrupted operation continues when it is repeated.
@@ -11,12 +11,12 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// Assignment lists, by shard, the nodes of the replicas. The first is the preferred leader.
+// Assignment lists, by shard, the nodes of the replicas.
 type Assignment [][]model.NodeID
 
 // Plan returns an assignment to the nodes of cluster that are not drained, which must exist. Each shard is in
-// as many zones as possible. The nodes' replica counts differ as little as the zones allow, and their
-// leader counts as little as those replicas allow. It keeps what it can of current.
+// as many zones as possible. The nodes' replica counts differ as little as the zones allow.
+// It keeps what it can of current.
 func Plan(current Assignment, cluster *config.Cluster) Assignment {
 	p := planner{
 		current: current, planned: make(Assignment, len(current)), nodes: listActiveNodes(cluster), zones: cluster.BuildZoneMap(),
@@ -26,25 +26,22 @@ func Plan(current Assignment, cluster *config.Cluster) Assignment {
 	p.addMissingReplicas()
 	p.balanceReplicas(costOfNewReplica)
 	p.moveReplicasDirectly()
-	p.balanceReplicas(costOfLeader)
-	p.chooseLeaders()
-	p.balanceLeaders()
+	p.balanceReplicas(costOfExistingReplica)
 	return p.planned
 }
 
-// The cost of moving a planned replica. A new one is copied in any case, and a leader also needs a handover.
+// The cost of moving a planned replica. A new one is copied in any case.
 const (
 	costOfNewReplica = iota
-	costOfFollower
-	costOfLeader
+	costOfExistingReplica
 )
 
 type planner struct {
-	current, planned            Assignment
-	nodes                       []model.NodeID
-	zones                       *config.ZoneMap
-	replicasPerShard            int
-	replicaCounts, leaderCounts nodeCounts
+	current, planned Assignment
+	nodes            []model.NodeID
+	zones            *config.ZoneMap
+	replicasPerShard int
+	replicaCounts    nodeCounts
 }
 
 func (p *planner) keepReplicas() {
@@ -89,14 +86,10 @@ func (p *planner) moveReplica(shard int, source, target model.NodeID) {
 }
 
 func (p *planner) getMoveCost(shard int, source model.NodeID) int {
-	switch slices.Index(p.current[shard], source) {
-	case -1:
-		return costOfNewReplica
-	case 0:
-		return costOfLeader
-	default:
-		return costOfFollower
+	if slices.Contains(p.current[shard], source) {
+		return costOfExistingReplica
 	}
+	return costOfNewReplica
 }
 
 // balanceReplicas moves only the replicas that cost at most maxCost.
@@ -142,49 +135,6 @@ func (p *planner) findCheapestMove(source, target model.NodeID) (bestShard int, 
 		}
 	}
 	return bestShard, isFound
-}
-
-// chooseLeaders keeps each leader whose replica remains, and replaces the others.
-func (p *planner) chooseLeaders() {
-	for _, replicas := range p.planned {
-		p.leaderCounts[replicas[0]]++
-	}
-	for shard, replicas := range p.planned {
-		if p.hasNewLeader(shard) {
-			p.setLeader(shard, slices.MinFunc(replicas, p.leaderCounts.compareNodes))
-		}
-	}
-}
-
-func (p *planner) hasNewLeader(shard int) bool { return p.planned[shard][0] != p.current[shard][0] }
-
-func (p *planner) setLeader(shard int, node model.NodeID) {
-	replicas := p.planned[shard]
-	p.leaderCounts[replicas[0]]--
-	p.leaderCounts[node]++
-	replicas[slices.Index(replicas, node)] = replicas[0]
-	replicas[0] = node
-}
-
-func (p *planner) listLedShards() shardsByNode {
-	ledShards := shardsByNode{}
-	for _, isNew := range []bool{true, false} { // changing a new leader costs no further handover
-		for shard, replicas := range p.planned {
-			if p.hasNewLeader(shard) == isNew {
-				ledShards[replicas[0]] = append(ledShards[replicas[0]], shard)
-			}
-		}
-	}
-	return ledShards
-}
-
-func (p *planner) balanceLeaders() {
-	leaders := balancer{
-		counts: &p.leaderCounts, listMovableShards: p.listLedShards,
-		listTargets: func(shard int, _ model.NodeID) []model.NodeID { return p.planned[shard] },
-		moveShard:   func(shard int, _, target model.NodeID) { p.setLeader(shard, target) },
-	}
-	leaders.balanceNodes(p.nodes)
 }
 
 // subtractNodes returns a copy of nodes without those in excluded.

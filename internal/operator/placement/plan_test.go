@@ -39,47 +39,42 @@ func makeCluster(t *testing.T, nodes []model.NodeID, zones ...string) *config.Cl
 
 func requireBalance(t *testing.T, assignment Assignment, nodes []model.NodeID) {
 	t.Helper()
-	var replicaCounts, leaderCounts nodeCounts
+	var replicaCounts nodeCounts
 	for _, replicas := range assignment {
 		require.Len(t, slices.Compact(slices.Sorted(slices.Values(replicas))), min(config.ReplicationFactor, len(nodes)))
 		require.Empty(t, subtractNodes(replicas, nodes))
-		leaderCounts[replicas[0]]++
 		for _, node := range replicas {
 			replicaCounts[node]++
 		}
 	}
-	for name, counts := range map[string]*nodeCounts{"replicas": &replicaCounts, "leaders": &leaderCounts} {
-		spread := counts.compareNodes(slices.MaxFunc(nodes, counts.compareNodes), slices.MinFunc(nodes, counts.compareNodes))
-		require.LessOrEqual(t, spread, 1, "spread of %s of %d shards on nodes %v", name, len(assignment), nodes)
-	}
+	spread := replicaCounts.compareNodes(slices.MaxFunc(nodes, replicaCounts.compareNodes), slices.MinFunc(nodes, replicaCounts.compareNodes))
+	require.LessOrEqual(t, spread, 1, "spread of the replicas of %d shards on nodes %v", len(assignment), nodes)
 	require.Equal(t, assignment, Plan(assignment, makeCluster(t, nodes)), "a balanced assignment must not change")
 }
 
 func TestPlanMovesTheMinimum(t *testing.T) {
 	for name, test := range map[string]struct {
-		initialNodeCount                  int
-		nodes                             []model.NodeID
-		expectedCopies, expectedHandovers int
+		initialNodeCount int
+		nodes            []model.NodeID
+		expectedCopies   int
 	}{
-		"unchanged":     {5, listNodeRange(1, 5), 0, 0},
-		"add one":       {5, listNodeRange(1, 6), 200, 66},
-		"drain one":     {5, listNodeRange(2, 5), 240, 80},
-		"replace one":   {5, listNodeRange(2, 6), 240, 80},
-		"double":        {5, listNodeRange(1, 10), 600, 200},
-		"grow from one": {1, listNodeRange(1, 3), 800, 266},
-		"replace all":   {3, listNodeRange(4, 6), 1200, 400},
+		"unchanged":     {5, listNodeRange(1, 5), 0},
+		"add one":       {5, listNodeRange(1, 6), 200},
+		"drain one":     {5, listNodeRange(2, 5), 240},
+		"replace one":   {5, listNodeRange(2, 6), 240},
+		"double":        {5, listNodeRange(1, 10), 600},
+		"grow from one": {1, listNodeRange(1, 3), 800},
+		"replace all":   {3, listNodeRange(4, 6), 1200},
 	} {
 		t.Run(name, func(t *testing.T) {
 			current := makeInitialAssignment(test.initialNodeCount, 400)
 			planned := Plan(current, makeCluster(t, test.nodes))
 			requireBalance(t, planned, test.nodes)
-			copyCount, handoverCount := 0, 0
+			copyCount := 0
 			for shard, replicas := range planned {
 				copyCount += len(subtractNodes(replicas, current[shard]))
-				handoverCount += len(subtractNodes(replicas[:1], current[shard][:1]))
 			}
 			require.Equal(t, test.expectedCopies, copyCount)
-			require.Equal(t, test.expectedHandovers, handoverCount)
 		})
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 )
 
-// Rebalance spreads replicas and leaders evenly over the nodes that are not drained.
+// Rebalance spreads replicas evenly over the nodes that are not drained. The nodes then spread the leaders.
 func (o *Operator) Rebalance(ctx context.Context) (*View, error) {
 	return o.rebalanceOnto(ctx, o.cluster.Nodes)
 }
@@ -55,14 +55,11 @@ func (v *View) getDesiredAssignment() Assignment {
 }
 
 func (o *Operator) printPlan(view *View, planned Assignment) {
-	copyCount, handoverCount := 0, 0
+	copyCount := 0
 	for shard, replicas := range planned {
 		copyCount += len(subtractNodes(replicas, view.shards[shard].Voters))
-		if replicas[0] != view.shards[shard].Leader {
-			handoverCount++
-		}
 	}
-	o.printProgress("plan: copy %d replicas and move %d leaders", copyCount, handoverCount)
+	o.printProgress("plan: copy %d replicas", copyCount)
 }
 
 // advanceMoves requests the moves of the first unfinished shards. It returns nil once all are finished.

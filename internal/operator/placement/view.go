@@ -175,8 +175,23 @@ func (s *shardView) listUsableNodes() []model.NodeID {
 	return subtractNodes(s.usableNodes, []model.NodeID{s.AbsentVoter})
 }
 
-func (s *shardView) isMoving() bool {
-	return !s.isServed || s.Leader != s.Desired[0] && !slices.Contains(s.SlowNodes, s.Desired[0]) || !s.isPlacedOn(s.Desired)
+func (s *shardView) isMoving() bool { return !s.isServed || !s.isPlacedOn(s.Desired) }
+
+// checkIdleLeadersAreEven returns an error while package balancer is certain to move a leader. Under load, it may prefer uneven counts.
+func (v *View) checkIdleLeadersAreEven() error {
+	const maxIdleLoad = 0.15
+	idleLeaderCounts := map[model.NodeID]int{}
+	for _, node := range v.nodes {
+		if node.err == nil && node.placement.PeakLoad <= maxIdleLoad {
+			idleLeaderCounts[node.ID] = len(node.placement.ServingShards)
+		}
+	}
+	return v.checkShards("can move their leader to a node with fewer", func(s *shardView) bool {
+		return slices.ContainsFunc(subtractNodes(s.Desired, s.SlowNodes), func(node model.NodeID) bool {
+			leaderCount, isIdle := idleLeaderCounts[node]
+			return isIdle && idleLeaderCounts[s.Leader] > leaderCount+1
+		})
+	})
 }
 
 func containsAll(nodes, required []model.NodeID) bool {

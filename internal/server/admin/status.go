@@ -13,6 +13,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/engine"
+	"github.com/edgechase/edgechase/internal/engine/balancer"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/server/eventloop"
 	"github.com/edgechase/edgechase/internal/server/transport"
@@ -62,6 +63,8 @@ type NodeStatus struct {
 	HeapBytes      uint64        `json:"heap_bytes"`
 	// LiveHeapBytes is the part of the heap that the last garbage collection found in use.
 	LiveHeapBytes uint64 `json:"live_heap_bytes"`
+
+	Load balancer.Status `json:"load"`
 
 	// Stats and Replication are summed over the event loops.
 	Stats          engine.Stats          `json:"stats"`
@@ -117,6 +120,7 @@ func (s *Server) collectStatus(ctx context.Context) (*NodeStatus, error) {
 		status.ServingShards = append(status.ServingShards, loopEngine.GetServingShards()...)
 		status.StalledShards = append(status.StalledShards, loopEngine.GetStalledShards()...)
 		status.Loops = append(status.Loops, loop.GetStats())
+		loopEngine.Balancer().AddStatus(&status.Load)
 		status.Stats.Add(new(loopEngine.GetStats()))
 		status.Replication.Add(new(loopEngine.Replication().GetStats()))
 		status.replicas = append(status.replicas, loopEngine.Replication().GetReplicaStatuses()...)

@@ -97,7 +97,7 @@ func (l *Loop) AfterFlush(callback func()) {
 
 // GetStats returns the loop's counters.
 func (l *Loop) GetStats() Stats {
-	l.stats.MalformedMessages = l.scheduler.GetMalformedCount()
+	l.stats.BusyTime, l.stats.MalformedMessages = l.Context.BusyTime, l.scheduler.GetMalformedCount()
 	return l.stats
 }
 
@@ -135,6 +135,6 @@ func (l *Loop) runIteration() {
 	l.group.finishIteration(readQueueClock())
 	l.stats.Iterations++
 	end := readQueueClock()
-	l.stats.BusyTime += end - start
+	l.Context.BusyTime += end - start
 	l.heartbeats.iterationEnd.Store(int64(end))
 }

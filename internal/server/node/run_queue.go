@@ -1,16 +1,18 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
 
-	"github.com/shirou/gopsutil/v4/cpu"
-
+	"github.com/edgechase/edgechase/internal/base/cputime"
 	"github.com/edgechase/edgechase/internal/engine/health"
+	"github.com/edgechase/edgechase/internal/engine/loop"
 )
 
 const (
@@ -29,31 +31,51 @@ type runQueueMeter struct {
 
 // getWait implements health.Options.GetRunQueueWait.
 func (m *runQueueMeter) getWait() health.RunQueueWait {
-	if wait := m.wait.Load(); wait != nil {
-		return *wait
-	}
-	return health.RunQueueWait{}
+	return *cmp.Or(m.wait.Load(), &health.RunQueueWait{})
 }
 
 func (m *runQueueMeter) run(ctx context.Context) {
 	ticker := time.NewTicker(runQueueSampleInterval)
 	defer ticker.Stop()
-	previousHost := readHostTimes()
-	for previous := readThreadTimes(threadDirectory); previous.run > 0; {
+	for previous := readCPUSample(); previous.threads.run > 0; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		if current := readThreadTimes(threadDirectory); current.run > 0 {
-			currentHost := readHostTimes()
-			stealWait := computeRunQueueWait(previousHost, currentHost) // A hypervisor takes a core for whole slices, and does not count them.
-			m.wait.Store(&health.RunQueueWait{
-				PerSlice: computeRunQueueWait(previous, current) + stealWait, PerWakeUp: computeWakeUpWait(previous, current) + stealWait, Steal: stealWait,
-			})
-			previous, previousHost = current, currentHost
+		if current := readCPUSample(); current.threads.run > 0 {
+			m.publishInterval(previous, current)
+			previous = current
 		}
 	}
+}
+
+func (m *runQueueMeter) publishInterval(previous, current cpuSample) {
+	cores, elapsed := current.cores.Subtract(previous.cores), current.time.Sub(previous.time)
+	// A hypervisor takes a core for whole slices, which count neither as a thread's run time nor as its wait.
+	stealRatio := cores.Steal / max(cores.User+cores.Kernel, minRunTime.Seconds())
+	stealWait := time.Duration(stealRatio * float64(health.CPUSliceTime))
+	runTime := max(current.threads.run-previous.threads.run, 0)
+	// The affinity mask can shrink at run time, and a container's quota is not in it.
+	coreCount := min(max(math.Round(cores.GetCoreSeconds()/elapsed.Seconds()), 1), float64(hostCoreCount))
+	m.wait.Store(&health.RunQueueWait{
+		PerSlice:  computeRunQueueWait(previous.threads, current.threads) + stealWait,
+		PerWakeUp: computeWakeUpWait(previous.threads, current.threads) + stealWait, Steal: stealWait,
+		Usage: loop.CPUUsage{
+			Demand: runTime.Seconds() * (1 + stealRatio) / elapsed.Seconds() / coreCount, CoreCount: coreCount, StolenShare: stealRatio / (1 + stealRatio),
+		},
+	})
+}
+
+type cpuSample struct {
+	time    time.Time
+	threads threadTimes
+	cores   cputime.Times
+}
+
+func readCPUSample() cpuSample {
+	cores, _ := cputime.Read() // The times are 0 after an error.
+	return cpuSample{time.Now(), readThreadTimes(threadDirectory), cores}
 }
 
 // threadTimes are sums over the threads of a process. They fall when a thread exits.
@@ -74,16 +96,6 @@ func computeWakeUpWait(previous, current threadTimes) time.Duration {
 		return 0
 	}
 	return max(current.wait-previous.wait, 0) / time.Duration(current.runCount-previous.runCount)
-}
-
-// readHostTimes returns the busy time and the steal time of all cores, or 0 after an error.
-func readHostTimes() (sum threadTimes) {
-	allTimes, _ := cpu.Times(false)
-	for _, times := range allTimes {
-		sum.run += time.Duration((times.User + times.Nice + times.System + times.Irq + times.Softirq) * float64(time.Second))
-		sum.wait += time.Duration(times.Steal * float64(time.Second))
-	}
-	return sum
 }
 
 func readThreadTimes(directory string) (sum threadTimes) {

@@ -1,0 +1,166 @@
+package balancer
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+const (
+	// roundInterval is a multiple of the default heartbeat interval, so that reports share the packets of health probes.
+	roundInterval = 200 * time.Millisecond
+	// A shard's work is its bytes, plus these for each message. They give a leader of 1 KB rows the measured five times the work of a follower.
+	requestWork, raftMessageWork = 2048, 256
+	// A busy share cannot exceed 1, so a loop's mean queue delay adds to it, up to maxQueueLoad. halfLoadDelay adds half of that.
+	maxQueueLoad  = 0.5
+	halfLoadDelay = 10 * time.Millisecond
+	// An accepted shard waits up to a round for a moment without a resolution.
+	handoverPollInterval = 10 * time.Millisecond
+)
+
+// Replicas are the Raft groups of an event loop.
+type Replicas interface {
+	// ListLedShards yields each shard that the loop leads, with the voters to which it could hand over now.
+	ListLedShards(yield func(shard model.ShardID, targets []model.NodeID) bool)
+	// ListLeaderNodes returns the other nodes that lead one of the loop's replicas.
+	ListLeaderNodes() []model.NodeID
+	// HandOver does nothing unless ListLedShards would yield target for shard.
+	HandOver(shard model.ShardID, target model.NodeID)
+}
+
+// Tables are the lock tables of an event loop.
+type Tables interface {
+	// IsCheapToMove is false for a large table, and for one that still accepts the claims of an earlier epoch, which a move would end.
+	IsCheapToMove(shard model.ShardID) bool
+	// IsResolving reports whether a move would cancel the resolution of a deadlock.
+	IsResolving(shard model.ShardID) bool
+}
+
+// Options are the dependencies of an Agent.
+type Options struct {
+	Context  *loop.Context
+	Cluster  *config.Cluster
+	Replicas Replicas
+	Tables   Tables
+}
+
+// traffic is what a shard has received in the current round.
+type traffic struct{ requestCount, raftMessageCount, byteCount int }
+
+// rates are moving averages per second.
+type rates struct{ requests, bytes, work float64 }
+
+// Agent is the part of the balancer that each event loop runs.
+type Agent struct {
+	options Options
+	planner *planner // nil except on the loop of plannerRoute
+	codec   codec.Codec
+
+	// traffic and rates are indexed by shard.
+	traffic []traffic
+	rates   []rates
+	// load and work are the moving averages of the whole loop.
+	load, work float64
+
+	// roundStart and busyTime are the readings at the start of the round. queueDelaySum covers its messageCount messages.
+	roundStart, busyTime, queueDelaySum time.Duration
+	messageCount                        int
+}
+
+// StartAgent schedules the rounds of an Agent.
+func StartAgent(options Options) *Agent {
+	shardCount := options.Cluster.ShardCount
+	a := &Agent{options: options, traffic: make([]traffic, shardCount), rates: make([]rates, shardCount), roundStart: options.Context.Now()}
+	if options.Context.LoopIndex == int(plannerRoute) {
+		a.planner = newPlanner(&a.options)
+	}
+	options.Context.SchedulePeriodic(roundInterval, a.runRound)
+	return a
+}
+
+// ObserveMessage must see each message to a shard or to its Raft group.
+func (a *Agent) ObserveMessage(envelope wire.Envelope) {
+	if int(envelope.Route) >= len(a.traffic) {
+		return
+	}
+	counts := &a.traffic[envelope.Route]
+	if counts.byteCount += len(envelope.Payload); envelope.Kind >= wire.FirstReplicationKind {
+		counts.raftMessageCount++
+	} else {
+		counts.requestCount++
+	}
+	a.queueDelaySum += a.options.Context.QueueDelay()
+	a.messageCount++
+}
+
+func (a *Agent) runRound() {
+	context := a.options.Context
+	elapsed := max(context.Now()-a.roundStart, roundInterval/2) // The first round can be very short.
+	a.updateRates(elapsed)
+	sample := loopSample{Load: a.measureLoad(elapsed), Work: a.work, Leaders: a.options.Replicas.ListLeaderNodes()}
+	addToAverage(&a.load, sample.Load)
+	for shard, targets := range a.options.Replicas.ListLedShards {
+		if !a.options.Tables.IsCheapToMove(shard) {
+			targets = nil
+		}
+		sample.Shards = append(sample.Shards, shardSample{shard, a.rates[shard].work, targets})
+	}
+	if a.planner == nil {
+		context.SendOnLane(context.Node, wire.LaneControl, plannerRoute, &sample)
+		return
+	}
+	a.planner.addLoopSample(context.LoopIndex, &sample)
+	a.planner.runRound()
+}
+
+func (a *Agent) updateRates(elapsed time.Duration) {
+	a.work = 0
+	for shard, counts := range a.traffic {
+		averages, work := &a.rates[shard], counts.byteCount+requestWork*counts.requestCount+raftMessageWork*counts.raftMessageCount
+		addToAverage(&averages.requests, float64(counts.requestCount)/elapsed.Seconds())
+		addToAverage(&averages.bytes, float64(counts.byteCount)/elapsed.Seconds())
+		addToAverage(&averages.work, float64(work)/elapsed.Seconds())
+		a.work += averages.work
+	}
+	clear(a.traffic)
+}
+
+// measureLoad ends the round.
+func (a *Agent) measureLoad(elapsed time.Duration) float64 {
+	busyTime, delay := a.options.Context.BusyTime, a.queueDelaySum/time.Duration(max(a.messageCount, 1))
+	busyShare := min(float64(busyTime-a.busyTime)/float64(elapsed), 1)
+	a.roundStart, a.busyTime, a.queueDelaySum, a.messageCount = a.options.Context.Now(), busyTime, 0, 0
+	return busyShare + maxQueueLoad*float64(delay)/float64(delay+halfLoadDelay)
+}
+
+func (a *Agent) handOver(shard model.ShardID, target model.NodeID, deadline time.Duration) {
+	switch context := a.options.Context; {
+	case a.options.Tables.IsCheapToMove(shard) && !a.options.Tables.IsResolving(shard):
+		a.options.Replicas.HandOver(shard, target)
+	case context.Now() < deadline:
+		context.Schedule(handoverPollInterval, func() { a.handOver(shard, target, deadline) })
+	}
+}
+
+// Deliver handles a message whose kind IsBalancer. It returns an error if the message is malformed.
+func (a *Agent) Deliver(from model.NodeID, envelope wire.Envelope) error {
+	context, p := a.options.Context, a.planner
+	switch kind := envelope.Kind; {
+	case kind == kindAcceptance && int(envelope.Route) < len(a.rates):
+		a.handOver(model.ShardID(envelope.Route), from, context.Now()+roundInterval)
+		return nil
+	case p == nil:
+	case kind == kindLoopSample && from == context.Node:
+		return wire.Handle(&a.codec, envelope.Payload, new(loopSample), func(sample *loopSample) { p.addLoopSample(int(envelope.SourceLoop), sample) })
+	case kind == kindReport:
+		return wire.Handle(&a.codec, envelope.Payload, new(report), func(received *report) { p.handleReport(from, received) })
+	case kind == kindOffer:
+		return wire.Handle(&a.codec, envelope.Payload, new(offer), func(received *offer) { p.handleOffer(from, received) })
+	}
+	return fmt.Errorf("unexpected balancer message of kind %d from node %d", envelope.Kind, from)
+}

@@ -1,0 +1,38 @@
+package balancer
+
+import (
+	"slices"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// ShardLoad describes a shard on its leader. All values are averages over about the last second.
+type ShardLoad struct {
+	Shard model.ShardID `json:"shard"`
+	Loop  int           `json:"loop"`
+	// Load is the shard's part of the load of its event loop.
+	Load float64 `json:"load"`
+	// RequestsPerSecond counts the messages of coordinators and other shards, and BytesPerSecond also those of its followers.
+	RequestsPerSecond float64 `json:"requests_per_second"`
+	BytesPerSecond    float64 `json:"bytes_per_second"`
+}
+
+// Status is the load of a node and of the shards that it leads.
+type Status struct {
+	NodeLoad
+	Shards []ShardLoad `json:"shards"`
+}
+
+// AddStatus adds the loop's part to status, which is complete once all loops of the node have done so.
+func (a *Agent) AddStatus(status *Status) {
+	if a.planner != nil {
+		status.NodeLoad = NodeLoad{Process: a.planner.own.Process, Loops: slices.Clone(a.planner.own.Loops)}
+	}
+	for shard := range a.options.Replicas.ListLedShards {
+		averages := a.rates[shard]
+		status.Shards = append(status.Shards, ShardLoad{
+			Shard: shard, Loop: a.options.Context.LoopIndex, Load: a.load * averages.work / max(a.work, 1),
+			RequestsPerSecond: averages.requests, BytesPerSecond: averages.bytes,
+		})
+	}
+}

@@ -1,0 +1,48 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// minHealthyTicks is how long a voter must be healthy, in one term, before it is a target of package balancer. So a shard that has moved stays that long.
+const minHealthyTicks = 30
+
+// ListLedShards implements balancer.Replicas.
+func (h *Host) ListLedShards(yield func(shard model.ShardID, targets []model.NodeID) bool) {
+	for _, r := range h.replicas.open {
+		if leader := r.driver.leadership; leader != nil && !yield(r.log.state.shard, leader.listBalancingTargets()) {
+			return
+		}
+	}
+}
+
+// ListLeaderNodes implements balancer.Replicas.
+func (h *Host) ListLeaderNodes() (nodes []model.NodeID) {
+	for _, r := range h.replicas.open {
+		if node := r.election.leader; node != 0 && node != h.env.self && !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// HandOver implements balancer.Replicas.
+func (h *Host) HandOver(shard model.ShardID, target model.NodeID) {
+	h.Flush()
+	if r := h.findReplica(shard); r != nil && r.driver.leadership != nil && slices.Contains(r.driver.leadership.listBalancingTargets(), target) {
+		r.driver.leadership.handovers.startHandover(handoverPlan{target: target})
+	}
+}
+
+// listBalancingTargets returns none while the leader copies a replica, because its successor would begin that again.
+func (l *leadership) listBalancingTargets() []model.NodeID {
+	if !l.handovers.canStart() || l.rebuilder.isActive() || l.snapshots.isSending() {
+		return nil
+	}
+	members := &l.log.membership
+	return l.followers.selectNodes(members.Desired, func(f *follower) bool {
+		return f.isCaughtUp && f.healthyTicks >= minHealthyTicks && slices.Contains(members.Voters, f.node)
+	})
+}
