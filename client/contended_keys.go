@@ -49,6 +49,8 @@ type contendedKeySlot struct {
 // convertToScore returns the score of one report at the time now, which counts from contentionStart.
 func convertToScore(now time.Duration) float64 { return float64(now) / float64(contentionDecayTime) }
 
+func hashKey(key []byte) uint64 { return maphash.Bytes(contentionSeed, key) }
+
 func (c *contendedKeys) getSlot(hash uint64) *contendedKeySlot {
 	return &c.slots[hash%contendedKeySlotCount]
 }
@@ -63,7 +65,7 @@ func (c *contendedKeys) getScore(hash uint64) float64 {
 
 // addReport counts a report against another key in the same slot, so the more frequent one keeps the slot.
 func (c *contendedKeys) addReport(key []byte, now time.Duration) {
-	hash, score := maphash.Bytes(contentionSeed, key), convertToScore(now)
+	hash, score := hashKey(key), convertToScore(now)
 	slot := c.getSlot(hash)
 	switch occupant, count := slot.hash.Load(), math.Exp(math.Float64frombits(slot.scoreBits.Load())-score); {
 	case occupant == hash:
@@ -78,7 +80,7 @@ func (c *contendedKeys) addReport(key []byte, now time.Duration) {
 
 // addWrite reports key if another call has just written it.
 func (c *contendedKeys) addWrite(key []byte, now time.Duration) {
-	hash := maphash.Bytes(contentionSeed, key)
+	hash := hashKey(key)
 	if write := hash + uint64(now/overlapInterval); c.recentWrites[hash%contendedKeySlotCount].Swap(write) == write {
 		c.addReport(key, now)
 	}
@@ -97,7 +99,7 @@ func (c *contendedKeys) choosePrimaryKey(call *pb.Call, defaultKey string, now t
 	var bestKey []byte
 	bestScore := c.getScore(maphash.String(contentionSeed, defaultKey)) + minPrimaryLead
 	considerKey := func(key []byte) {
-		if score := c.getScore(maphash.Bytes(contentionSeed, key)); score > bestScore {
+		if score := c.getScore(hashKey(key)); score > bestScore {
 			bestKey, bestScore = key, score
 		}
 	}

@@ -21,16 +21,21 @@ func (e *execution) encodeWrites() []client.Write {
 	for index, changed := range attempt.changes {
 		value := attempt.Writes[index].Value.Data
 		if changed.valueBytes > 0 {
-			if e.documents == nil {
-				e.documents, _ = documentBuffers.Get().(*[]byte)
-			}
-			start := len(*e.documents)
-			*e.documents = document.Append(*e.documents, changed.key, changed.newValue, changed.valueBytes)
-			value = (*e.documents)[start:]
+			value = e.encodeDocument(changed.key, changed.newValue, changed.valueBytes)
 		}
 		e.loop.writes = append(e.loop.writes, client.Write{Key: changed.key, Row: client.Row{Value: value, Exists: true}})
 	}
 	return e.loop.writes
+}
+
+// encodeDocument returns a value that is valid until releaseDocuments.
+func (e *execution) encodeDocument(key string, balance int64, sizeBytes int) []byte {
+	if e.documents == nil {
+		e.documents, _ = documentBuffers.Get().(*[]byte)
+	}
+	start := len(*e.documents)
+	*e.documents = document.Append(*e.documents, key, balance, sizeBytes)
+	return (*e.documents)[start:]
 }
 
 func (e *execution) releaseDocuments() {
@@ -41,7 +46,18 @@ func (e *execution) releaseDocuments() {
 	}
 }
 
-func writesDocument(step trace.Step) bool { return step.ValueBytes > 0 }
+func updatesDocument(step trace.Step) bool { return step.ValueBytes > 0 && !step.IsInsert }
+
+// appendAddSteps appends the steps with which a node runs add. Their values are valid until releaseDocuments.
+func (e *execution) appendAddSteps(steps []client.Step, add *trace.Step) []client.Step {
+	if add.IsInsert {
+		steps = append(steps, client.ExpectAbsent(add.Key))
+	}
+	if add.ValueBytes > 0 {
+		return append(steps, client.Put(add.Key, e.encodeDocument(add.Key, add.Delta, add.ValueBytes)))
+	}
+	return append(steps, client.Add(add.Key, add.Delta))
+}
 
 // callLimit keeps the values that one lock call returns within model.MaxReadBytes. It is safe for concurrent use.
 type callLimit struct{ largestValueBytes atomic.Int64 }

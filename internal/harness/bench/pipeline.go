@@ -43,7 +43,7 @@ func (e *execution) startPipelinedCall() (isStarted bool) {
 	}
 	e.cancelTimer, e.isCallCanceled = nil, false
 	// A node can add only to a number, so the client must read a document before it can commit the next version.
-	if e.steps[len(steps)].Op == trace.OpCommit && !slices.ContainsFunc(steps, writesDocument) {
+	if e.steps[len(steps)].Op == trace.OpCommit && !slices.ContainsFunc(steps, updatesDocument) {
 		e.startPipelinedCommit(calls, steps)
 		return true
 	}
@@ -82,7 +82,7 @@ func (e *execution) startPipelinedCommit(calls []history.LockCall, steps []trace
 	for index := range calls {
 		for stepIndex := range steps {
 			if step := &steps[stepIndex]; step.Op == trace.OpAdd && step.Key == calls[index].Key {
-				sent = append(sent, client.Add(step.Key, step.Delta))
+				sent = e.appendAddSteps(sent, step)
 			}
 		}
 	}
@@ -115,7 +115,7 @@ func (e *execution) applyAdds(isOfCall bool) error {
 func (e *execution) handlePipelinedResult(rows []client.Row, err error) {
 	attempt := &e.record
 	e.finishLockCalls(rows[:min(e.keyCount, len(rows))], e.isCallCanceled || errors.Is(err, client.ErrClosed))
-	_ = e.applyAdds(true) // The node has checked the same sums.
+	_ = e.applyAdds(true) // The node has checked the same sums and inserts.
 	e.keyCount, attempt.Writes = 0, attempt.Writes[:0]
 	attempt.encodeWrites()
 	if errors.Is(err, client.ErrConditionFailed) { // Without Options.Pipeline, an invalid add is rolled back.

@@ -85,7 +85,11 @@ func (r *record) addDelta(step *trace.Step) error {
 	key, delta := step.Key, step.Delta
 	index := slices.IndexFunc(r.changes, func(c change) bool { return c.key == key })
 	if index < 0 {
-		balance, err := parseBalance(r.findLock(key))
+		call := r.findLock(key)
+		if step.IsInsert && call.Value.Exists {
+			return fmt.Errorf("row %q exists, but the step is an insert; a second run needs another seed or table", key)
+		}
+		balance, err := parseBalance(call)
 		if err != nil {
 			return err
 		}

@@ -43,6 +43,7 @@ const (
 	fieldName
 	fieldParties
 	fieldValueBytes
+	fieldInsert
 )
 
 func (p *parser) parseLine(line []byte) (*Transaction, error) {
@@ -164,6 +165,9 @@ func (p *parser) parseStepField(step *Step, name []byte) (field stepField, err e
 	case "value_bytes":
 		field = fieldValueBytes
 		step.ValueBytes, err = decodeInteger(&p.valueDecoder, 0, model.MaxValueBytes)
+	case "insert":
+		field = fieldInsert
+		step.IsInsert, err = p.Bool()
 	case "parties":
 		field = fieldParties
 		step.Parties, err = decodeInteger[int32](&p.valueDecoder, 1, math.MaxInt32)

@@ -37,6 +37,8 @@ type Step struct {
 	Delta int64
 	// ValueBytes, if positive, makes an add write a document of that size instead of a decimal number.
 	ValueBytes int
+	// IsInsert makes an add fail if its row exists. A pipelined call can then write its document without a read.
+	IsInsert bool
 	// Duration is the length of a sleep, or the timeout of a lock (0 is unbounded).
 	Duration time.Duration
 	// CancelAfter is when the client cancels a lock call; 0 is never.

@@ -9,11 +9,11 @@ import (
 )
 
 // stepFieldNames is indexed by the bit number of a stepField.
-var stepFieldNames = [...]string{"key", "mode", "timeout_us", "cancel_after_us", "delta", "duration_us", "name", "parties", "value_bytes"}
+var stepFieldNames = [...]string{"key", "mode", "timeout_us", "cancel_after_us", "delta", "duration_us", "name", "parties", "value_bytes", "insert"}
 
 var fieldsByOp = [len(opNames)]struct{ required, optional stepField }{
 	OpLock:    {required: fieldKey | fieldMode, optional: fieldTimeout | fieldCancelAfter},
-	OpAdd:     {required: fieldKey | fieldDelta, optional: fieldValueBytes},
+	OpAdd:     {required: fieldKey | fieldDelta, optional: fieldValueBytes | fieldInsert},
 	OpSleep:   {required: fieldDuration},
 	OpBarrier: {required: fieldName | fieldParties},
 }
@@ -59,13 +59,17 @@ func validateTransaction(transaction *Transaction) error {
 
 // validateReferences checks each step against the steps before it.
 func validateReferences(steps []Step) error {
-	exclusiveKeys, barrierNames := map[string]bool{}, map[string]bool{}
+	exclusiveKeys, barrierNames, lastAdds := map[string]bool{}, map[string]bool{}, map[string]*Step{}
 	for index := range steps {
 		switch step := &steps[index]; {
 		case step.Op == OpLock && step.Mode == model.Exclusive:
 			exclusiveKeys[step.Key] = true
 		case step.Op == OpAdd && !exclusiveKeys[step.Key]:
 			return fmt.Errorf("steps[%d].key: add to %q needs an earlier exclusive lock on it", index, step.Key)
+		case step.Op == OpAdd && lastAdds[step.Key] != nil && (step.IsInsert || lastAdds[step.Key].IsInsert):
+			return fmt.Errorf("steps[%d].key: an insert of %q must be the only add to it", index, step.Key)
+		case step.Op == OpAdd:
+			lastAdds[step.Key] = step
 		case step.Op == OpBarrier && barrierNames[step.Key]:
 			return fmt.Errorf("steps[%d].name: the transaction already uses barrier %q", index, step.Key)
 		case step.Op == OpBarrier:

@@ -74,6 +74,7 @@ func encodeStep(encoder *jx.Encoder, step *Step) {
 		if step.ValueBytes > 0 {
 			encodeInteger(encoder, "value_bytes", int64(step.ValueBytes))
 		}
+		encodeIfTrue(encoder, "insert", step.IsInsert)
 	case OpSleep:
 		encodeInteger(encoder, "duration_us", step.Duration.Microseconds())
 	case OpBarrier:

@@ -71,6 +71,7 @@ var definitions = []definition{
 	{"gollard", "bookings and settlements with a moving hot set, deep queues and chains, shared reads, and cycles", "account", scriptedKind, addGollard},
 	{"uniform", "bookings and settlements on uniformly chosen rows, which almost never wait", "uniform", independentKind, addUniform},
 	{"load", "populates the rows that gollard uses, and ignores --duration", "account", scriptedKind, addLoad},
+	{"ledger", "transfers among Zipf accounts that each insert a document, a fee account, and batches that hold many accounts", "ledger", independentKind, addLedger},
 	{"hot-account", "updates of one row, alone or after a row of a second shard", "hotaccount", independentKind, addHotAccount},
 	{"hot-rows", "queues on one row each", "hot", scriptedKind, addHotRows},
 	{"chains", "cross-shard wait chains, built in a chosen order", "chains", scriptedKind, addChains},

@@ -1,0 +1,33 @@
+package workload
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/harness/trace"
+)
+
+func TestLedgerMatchesItsDescription(t *testing.T) {
+	const rate, seconds = 10_000, 4
+	transactions := collectTransactions(t, makeGenerator(t, Options{Name: "ledger", Rate: rate, Duration: seconds * time.Second}, "1/1"))
+	lockCounts, batchCount := countLocksByKey(transactions), 0
+	for _, transaction := range transactions {
+		if strings.HasPrefix(transaction.ID, "batch") {
+			batchCount++
+			require.Len(t, getLockedKeys(transaction), 500)
+			require.Contains(t, transaction.Steps, trace.Step{Op: trace.OpSleep, Duration: 2 * time.Second})
+			continue
+		}
+		insert := transaction.Steps[slices.IndexFunc(transaction.Steps, func(step trace.Step) bool { return step.IsInsert })]
+		require.Equal(t, 1000, insert.ValueBytes)
+		require.Equal(t, 1, lockCounts[insert.Key])
+	}
+	require.Equal(t, 2*seconds, batchCount)
+	require.InEpsilon(t, 0.05*rate*seconds, lockCounts["{200}ledger0/fee0"], 0.1)
+	// The first of 10 million ranks has 5.5% of the weight, and each transfer draws two.
+	require.InEpsilon(t, 0.108*rate*seconds, lockCounts["{0}ledger0/0"], 0.1)
+}
