@@ -89,13 +89,23 @@ func TestClusterTarget(t *testing.T) {
 		checkTraceRun(t, cluster, 1)
 		checkTraceRun(t, cluster, 2)
 	})
+	t.Run("pipelined inserts", func(t *testing.T) {
+		load := workload.Options{Name: "ledger", Rate: 200, Duration: 200 * time.Millisecond, Seed: 2, Parameters: map[string]string{"batch_rate": "0"}}
+		summary, err := Run(t.Context(), Options{Cluster: cluster, Workload: load, Pipeline: true})
+		require.NoError(t, err)
+		require.NoError(t, summary.Err())
+		require.Equal(t, summary.Transactions, summary.Committed)
+		summary, err = Run(t.Context(), Options{Cluster: cluster, Workload: load, Pipeline: true})
+		require.NoError(t, err)
+		require.Zero(t, summary.Committed, "a second run inserted the same rows")
+	})
 	t.Run("interrupt", func(t *testing.T) { checkInterrupt(t, cluster) })
 	parameters := map[string]map[string]string{
 		"load": {"rows": "3000", "table": "loaded"}, "slow-holders": {"hold": "10ms", "depth": "20"}, "rings": {"max_size": "20"},
 		"gollard": {"depth": "20"}, "chains": {"depth": "20", "order": "random"}, "hot-rows": {"depth": "20"}, "convoy": {"depth": "20"},
 		"dense": {"members": "12", "rows": "20", "max_attempts": "100"}, "hub": {"readers": "20", "max_attempts": "100"},
 		"wide-victims": {"held_rows": "8", "max_attempts": "100"},
-		"read-mostly":  {"max_attempts": "100"}, "deadlines": {"deadline": "1m"},
+		"read-mostly":  {"max_attempts": "100"}, "deadlines": {"deadline": "1m"}, "ledger": {"hold": "10ms"},
 	}
 	for _, name := range workload.GetNames() {
 		t.Run(name, func(t *testing.T) {

@@ -111,6 +111,16 @@ func TestAddRejectsUnusableValues(t *testing.T) {
 	}
 }
 
+func TestInsertRejectsAnExistingRow(t *testing.T) {
+	const line = `{"id":"t","steps":[{"op":"lock","key":"k","mode":"exclusive"},{"op":"add","key":"k","delta":1,"insert":true},{"op":"commit"}]}`
+	store := &faultyTarget{}
+	store.rows.Store("k", client.Row{Value: []byte("0"), Exists: true})
+	summary, err := runOnTarget(t, store, trace.NewReader(strings.NewReader(line), trace.Part{}), Options{})
+	require.NoError(t, err)
+	require.ErrorContains(t, summary.Err(), "the step is an insert")
+	require.Equal(t, map[string]uint64{"ROLLED_BACK": 1}, summary.Outcomes)
+}
+
 func TestMalformedTraceLetsStartedTransactionsEnd(t *testing.T) {
 	const text = `{"id":"t","steps":[{"op":"barrier","name":"b","parties":2},{"op":"commit"}]}` + "\n{"
 	summary, err := runOnTarget(t, &faultyTarget{}, trace.NewReader(strings.NewReader(text), trace.Part{}), Options{})
