@@ -138,7 +138,7 @@ func TestSlowApplicationDoesNotGrowItsWindowWithoutBound(t *testing.T) {
 		s.now += handlingTime
 		s.answerOldest(&pb.AdmissionReport{ServiceTimeUs: 1})
 	}
-	require.Less(t, len(s.sentCalls), int(2*targetDelay/handlingTime))
+	require.Less(t, len(s.sentCalls), int(2*(targetDelay+outsideTolerance)/handlingTime))
 }
 
 func TestWaitForOneKeyOrShardDelaysOnlyTheCallsThatNameIt(t *testing.T) {

@@ -11,6 +11,8 @@ import (
 const (
 	// targetDelay of queued work keeps a node busy while replies and the next calls are in flight, also through a short pause of the client.
 	targetDelay = 50 * time.Millisecond
+	// outsideTolerance covers the jitter of a network or a busy process, which a smaller window would not remove.
+	outsideTolerance = 150 * time.Millisecond
 	// maxDecrease of a credit with each report halves a window in one round trip.
 	maxDecrease = 0.5
 	// maxScopeCount bounds the scoped windows of a class, each of which keeps at least one call in the node.
@@ -118,7 +120,7 @@ func (w *window) applyReport(report *pb.AdmissionReport, latency time.Duration) 
 	if w.size <= w.class.initialSize || outsideTime < w.roundTrip {
 		w.roundTrip = outsideTime
 	}
-	queueTime := delay + outsideTime - w.roundTrip
+	queueTime := delay + max(outsideTime-w.roundTrip-outsideTolerance, 0)
 	change := float64(targetDelay-queueTime)/float64(2*w.latency) + 1/w.size
 	if serviceTime == 0 {
 		change = -maxDecrease

@@ -21,7 +21,6 @@ func (s *testServer) stallClass(className string) {
 	}
 }
 
-// The coordinator does not call ShouldRefuse for the delayed calls that clients send again after a node has failed.
 func TestBacklogAboveTheMemoryLimitRefusesOnlyItsOwnClass(t *testing.T) {
 	const burstCount = 100
 	s := newTestServer()

@@ -10,8 +10,7 @@ const (
 	// maxBacklogBytes bounds the memory of one loop's delayed transactions. A limiter may use
 	// as much as remains free, which is half if it is alone, so that others always find space.
 	maxBacklogBytes = 128 << 20
-	// minBacklogBytes is available to each limiter even if nothing remains free. The delayed calls
-	// of a failed node bypass ShouldRefuse, so one class can exceed maxBacklogBytes after a failover.
+	// minBacklogBytes is available to each limiter even if nothing remains free.
 	minBacklogBytes = 256 << 10
 	// A delayed transaction takes this memory besides its keys and values.
 	bytesPerTransaction, bytesPerDelayedRow = 1 << 10, 256
@@ -48,6 +47,8 @@ type Request struct {
 	// Deadline, unless it is 0, is when the caller cancels the transaction.
 	Deadline time.Duration
 	NoWait   bool
+	// IsMoved means that a failure has interrupted the call elsewhere. Only a full backlog refuses it.
+	IsMoved bool
 }
 
 // IsCongested reports whether marks limit the window. Otherwise it only smooths a burst.
@@ -85,7 +86,7 @@ func (l *Limiter[T]) ShouldRefuse(request Request, freeTxnCount int) bool {
 	if l.backlogBytes > max(maxBacklogBytes-l.controller.backlogBytes, minBacklogBytes) || l.backlogCount > freeTxnCount {
 		return true
 	}
-	return l.IsCongested() && !l.canAdmitArrival() && (request.NoWait || l.missesDeadline(request.Deadline, l.EstimateDelay()))
+	return !request.IsMoved && l.IsCongested() && !l.canAdmitArrival() && (request.NoWait || l.missesDeadline(request.Deadline, l.EstimateDelay()))
 }
 
 // EstimateDelay returns how long a new transaction would be delayed if the window stayed as it is.

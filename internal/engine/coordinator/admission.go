@@ -46,7 +46,7 @@ func newAdmitter(locks *lockDriver) *admitter {
 }
 
 func (a *admitter) describeFirstCall(call *pb.Call, now time.Duration) admission.Request {
-	request := admission.Request{NoWait: call.GetNoWait(), FirstKey: a.findFirstKey(call)}
+	request := admission.Request{NoWait: call.GetNoWait(), IsMoved: call.GetFirstSentAt() != 0, FirstKey: a.findFirstKey(call)}
 	request.RowCount, request.ByteCount = measureCall(call)
 	if remaining := convertTimeout(call.GetDeadlineUs()); remaining > 0 {
 		request.Deadline = now + remaining
@@ -99,11 +99,11 @@ func measureCall(call *pb.Call) (rowCount, byteCount int) {
 	return len(call.GetKeys()) + len(call.GetSteps()) + len(call.GetWrites()), byteCount
 }
 
-// shouldRefuse runs before anything is allocated for call. It spares a resume, and unless memory is short, a call that a failure has interrupted.
+// shouldRefuse runs before anything is allocated for call. It spares a resume.
 func (a *admitter) shouldRefuse(call *pb.Call, selected *limiter, request admission.Request) bool {
 	freeTxnCount := a.routes.cluster.Limits.MaxOpenTransactions/a.context.LoopCount - a.txns.getCount()
 	return call.GetResume() == nil && (a.limiters.GetHolderCount() >= maxHolderCount || a.txns.programBudget.shouldRefuse(selected.GetClassName()) ||
-		call.GetFirstSentAt() == 0 && selected.ShouldRefuse(request, max(freeTxnCount, 0)))
+		selected.ShouldRefuse(request, max(freeTxnCount, 0)))
 }
 
 func makeOverloadedEnding(refuser *limiter) ending {
