@@ -35,6 +35,10 @@ func TestPromisesHoldUnderZoneLoss(t *testing.T) {
 
 func TestPromisesHoldUnderAStop(t *testing.T) { checkEachFault(t, []Kind{Stop}, "--pipeline") }
 
+func TestPromisesHoldUnderABlackHole(t *testing.T) {
+	checkEachFault(t, []Kind{BlackHole}, "--param value_bytes=10000 --rate 100 --fault-duration 4s")
+}
+
 func checkEachFault(t *testing.T, kinds []Kind, extraFlags string) {
 	for _, kind := range kinds {
 		t.Run(string(kind), func(t *testing.T) {

@@ -91,6 +91,8 @@ func (i *injector) injectFault(ctx context.Context, fault plannedFault) error {
 		return i.runFault(ctx, fault, func() error { i.network.tunnels.closeIdleTunnels(); return nil }, func() error { return nil })
 	case fault.kind == CutLink:
 		return i.injectCutLink(ctx, fault)
+	case fault.kind == BlackHole:
+		return i.injectBlackHole(ctx, fault)
 	case fault.kind.isNetworkFault():
 		return i.injectPartition(ctx, fault)
 	case fault.kind.isLinkFault():

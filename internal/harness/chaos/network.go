@@ -47,6 +47,7 @@ type network struct {
 	mutex       sync.Mutex
 	changed     *sync.Cond
 	cutCounts   map[direction]int
+	blackHole   *blackHole
 	connections map[*proxiedConnection]struct{}
 }
 
@@ -161,6 +162,7 @@ func (n *network) forwardBytes(connection *proxiedConnection, traffic direction,
 	buffer := make([]byte, 32<<10)
 	for {
 		byteCount, err := reader.Read(buffer)
+		n.waitUntilWriteFits(connection, traffic, byteCount)
 		if !n.waitUntilUncut(connection, traffic) || err != nil {
 			return
 		}

@@ -25,6 +25,7 @@ const (
 	OneWayPartition  Kind = "one-way-partition"
 	PartialPartition Kind = "partial-partition"
 	CutLink          Kind = "cut-link"
+	BlackHole        Kind = "black-hole"
 	SlowDial         Kind = "slow-dial"
 	EmptyDisk        Kind = "empty-disk"
 	OldDisk          Kind = "old-disk"
@@ -58,7 +59,7 @@ var SlowNodeKinds = []Kind{SlowSends, SlowRoundTrip, SlowLink, SlowCPU, Flapping
 
 // KnownKinds lists every kind of fault. KillZone and PartitionZone must be named, because they need zones.
 // SlowDial must be named, because it delays the dials of the whole run, and Stop, UnevenCPU and ClientPause because they are no failures.
-var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds, SlowNodeKinds, []Kind{KillZone, PartitionZone, Stop, UnevenCPU, ClientPause})
+var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds, SlowNodeKinds, []Kind{BlackHole, KillZone, PartitionZone, Stop, UnevenCPU, ClientPause})
 
 // ParseKinds parses fault names. "all" stands for AllKinds and "slow-nodes" for SlowNodeKinds. A repeated name is injected more often.
 func ParseKinds(names []string) ([]Kind, error) {
@@ -90,7 +91,7 @@ func (k Kind) isWriteFault() bool { return slices.Contains(WriteKinds, k) }
 func (k Kind) isLinkFault() bool { return k == SlowSends || k == SlowRoundTrip || k == SlowLink }
 
 func (k Kind) isNetworkFault() bool {
-	return k == Partition || k == PartitionZone || k == OneWayPartition || k == PartialPartition || k == CutLink || k == SlowDial
+	return k == Partition || k == PartitionZone || k == OneWayPartition || k == PartialPartition || k == CutLink || k == SlowDial || k == BlackHole
 }
 
 // getMinNodeCount returns the smallest cluster with a link to cut, or in which one disk is a minority.

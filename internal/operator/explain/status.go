@@ -113,6 +113,10 @@ func (s *Status) addNode(listed *config.Node, result *nodeResult[admin.NodeRepor
 	} else if summary.State != stateHealthy {
 		s.Problems = append(s.Problems, fmt.Sprintf("node %d: %s%s", result.node, summary.State, describeSlowness(node.Stats.Health)))
 	}
+	if blocked := node.Links.BlockedNodes; len(blocked) > 0 {
+		s.Problems = append(s.Problems, fmt.Sprintf("node %d: only its small packets reach nodes %s; check the MTU of those paths",
+			result.node, formatRanges(slices.Sorted(slices.Values(blocked)))))
+	}
 	if node.Stats.StalledShards > 0 {
 		s.Problems = append(s.Problems, fmt.Sprintf(
 			"node %d: %d of the shards that it leads have committed none of their pending entries for timers.unavailable", result.node, node.Stats.StalledShards))

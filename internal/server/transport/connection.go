@@ -115,7 +115,11 @@ func (t *Transport) serveConnection(candidate *connection) {
 }
 
 func (t *Transport) receivePackets(source *connection) error {
-	source.socket.onRead = func() { source.health.hasPartialPacket.Store(true) }
+	readBytes := &t.getLink(source.peer, source.lane).blockage.readBytes
+	source.socket.onRead = func(byteCount int) {
+		source.health.hasPartialPacket.Store(true)
+		readBytes.Add(uint64(byteCount))
+	}
 	reader := packetReader{source: source.stream}
 	for {
 		received, err := reader.readPacket()
@@ -133,6 +137,8 @@ func (t *Transport) receivePackets(source *connection) error {
 		case received.kind == kindPong:
 			t.congestion.recordRoundTrip(source, time.Since(t.startTime)-time.Duration(received.sequence))
 		case !received.kind.isEndToEnd() || received.source == t.options.Node:
+		case received.destination == t.options.Node && (received.kind == kindProgressQuery || received.kind == kindProgressReport):
+			t.getLink(received.source, wire.LaneMain).receiveProgressPacket(source, &received)
 		case received.destination == t.options.Node:
 			source.health.isDelivering.Store(true)
 			t.getLink(received.source, received.lane).receivePacket(source, &received)

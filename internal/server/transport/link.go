@@ -45,6 +45,7 @@ type link struct {
 	// acknowledgment, so that a search for a path does not repeat a long queue.
 	isPathUnconfirmed bool
 	timeouts          linkTimeouts
+	blockage          blockage
 }
 
 // isBackbone reports whether the link keeps a direct connection even without traffic.
@@ -60,6 +61,9 @@ func (l *link) isLazy() bool {
 
 // enqueueFrame reports whether the caller must schedule flushQueue.
 func (l *link) enqueueFrame(frame []byte) (needsFlush bool) {
+	if l.isControlSuppressed() {
+		return false
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.queue.getSize()+len(frame) > l.transport.options.MaxQueueBytes {
@@ -127,6 +131,11 @@ func (l *link) findPath() path {
 	direct := l.direct.Load()
 	if l.lane == wire.LaneControl && !direct.isWorking() {
 		return l.findControlPath()
+	}
+	if l.blockage.remainingDetourTicks > 0 {
+		if detour := l.transport.routes.findPath(l.peer, l.flowLabel, direct); detour.remainingHops == 1 {
+			return detour
+		}
 	}
 	// Bulk frames delay others on a shared connection, so they wait for their own if the peer can be dialed.
 	hasBulkFrames := l.lane == wire.LaneBulk && l.queue.getSize() > frameLengthBytes

@@ -51,12 +51,8 @@ func (l *link) applyPacket(source *connection, received *packet) (input linkInpu
 		l.firstAcceptedIncarnation = cmp.Or(l.firstAcceptedIncarnation, l.peerIncarnation)
 		l.transport.recordAcceptance(l.peer, l.peerIncarnation)
 	}
-	if l.queue.removeThrough(received.acknowledged) {
-		input.needsFlush = input.needsFlush || l.isPathUnconfirmed
-		l.timeouts, l.isPathUnconfirmed = linkTimeouts{}, false
-		if !l.isWriting {
-			l.queue.compactBuffer()
-		}
+	if wasUnconfirmed := l.isPathUnconfirmed; l.applyAcknowledgment(received.acknowledged) {
+		input.needsFlush = input.needsFlush || wasUnconfirmed
 	}
 	if len(received.payload) > 0 {
 		input.newFrames = l.acceptFrames(received.sequence, received.payload)
@@ -72,6 +68,19 @@ func (l *link) applyPacket(source *connection, received *packet) (input linkInpu
 }
 
 // The remaining methods require that the caller holds mutex.
+
+// applyAcknowledgment reports whether it has removed any frame.
+func (l *link) applyAcknowledgment(sequence uint64) bool {
+	if !l.queue.removeThrough(sequence) {
+		return false
+	}
+	l.timeouts, l.isPathUnconfirmed = linkTimeouts{}, false
+	l.clearBlockage()
+	if !l.isWriting {
+		l.queue.compactBuffer()
+	}
+	return true
+}
 
 // acceptFrames returns the frames of payload that continue the received ones. Only a loss notice may follow a gap.
 // It is the first frame of its sender's queue, and therefore of any payload.

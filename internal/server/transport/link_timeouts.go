@@ -75,7 +75,7 @@ func (l *link) advanceTimeouts() {
 		retransmissionLimit += lazyTicks
 	}
 	extraTicks := l.queue.getOldestFrameBytes() / bytesPerExtraTick
-	if l.timeouts.retentionTicks >= dropLimit+extraTicks && l.queue.getSize() > 0 {
+	if l.timeouts.retentionTicks >= dropLimit+extraTicks && l.queue.getSize() > 0 && !l.blockage.isBlocked.Load() {
 		l.dropQueue("peer is unreachable")
 	}
 	if l.timeouts.transmissionTicks >= retransmissionLimit+extraTicks {

@@ -62,6 +62,7 @@ func (t *Transport) checkLinks(dials *dialer, tick int64) {
 			l.sendDuePacket(direct) // after runTick, whose acknowledgment also carries the receipt
 			direct.socket.keepAcksDelayed()
 		}
+		l.checkBlockage()
 		dials.considerLink(l, queuedBytes > 0)
 		totalBytes += queuedBytes
 		if queuedBytes > largestBytes {

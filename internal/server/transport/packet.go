@@ -37,12 +37,15 @@ const (
 	kindIncarnation
 	// kindReplaced answers any packet of destinationIncarnation, which its source refuses for good.
 	kindReplaced
+	// kindProgressQuery asks on the control path about the main link. A kindProgressReport has its acknowledgment, and blockage.readBytes in sequence.
+	kindProgressQuery
+	kindProgressReport
 )
 
 // Kinds between the two ends of a connection.
 const (
 	// kindDistances has a distanceVector. Its sequence is 1 if the sender needs the connection to stay open.
-	kindDistances packetKind = iota + kindReplaced + 1
+	kindDistances packetKind = iota + kindProgressReport + 1
 	kindKeepAlive
 	// kindReceipt carries only receiptCount.
 	kindReceipt
@@ -54,7 +57,7 @@ const (
 	kindCount
 )
 
-func (k packetKind) isEndToEnd() bool { return k <= kindReplaced }
+func (k packetKind) isEndToEnd() bool { return k <= kindProgressReport }
 
 func (k packetKind) needsReceipt() bool {
 	return k != kindAcknowledgment && k < kindReceipt

@@ -21,11 +21,14 @@ const (
 	tunnelSetupTime        = 500 * time.Millisecond
 	delayPerConcurrentDial = 50 * time.Millisecond // for each other setup at either node
 	tcpRetransmissionTime  = 200 * time.Millisecond
+	smallWriteBytes        = 1460
 )
 
 // simulatedNetwork connects nodes in memory, on the clock of a synctest bubble. Its slices are indexed by node ID.
 type simulatedNetwork struct {
 	isCut atomic.Pointer[func(from, to int) bool]
+	// losesLargeWrites selects the directions that lose writes above smallWriteBytes, as with a wrong MTU.
+	losesLargeWrites atomic.Pointer[func(from, to int) bool]
 
 	mutex       sync.Mutex
 	listeners   []*simulatedListener
@@ -53,7 +56,10 @@ func (n *simulatedNetwork) setSendDelays(delays map[int]time.Duration) {
 	n.sendDelays = delays
 }
 
-func (n *simulatedNetwork) healAll() { n.setCut(func(int, int) bool { return false }) }
+func (n *simulatedNetwork) healAll() {
+	n.setCut(func(int, int) bool { return false })
+	n.losesLargeWrites.Store(n.isCut.Load())
+}
 
 // computeArrivalTime returns when a packet that is sent now arrives, unless its direction is cut.
 func (n *simulatedNetwork) computeArrivalTime(from, to int) time.Time {
@@ -195,6 +201,11 @@ func (s *simulatedSocket) Read(buffer []byte) (int, error) {
 		if next, isFound := s.takeSegment(); isFound {
 			if s.network.waitForArrival(s.lifetime, s.remote.node, s.node, next.arrivalTime, tcpRetransmissionTime) != nil || next.data == nil {
 				return 0, io.EOF
+			}
+			for len(next.data) > smallWriteBytes && (*s.network.losesLargeWrites.Load())(s.remote.node, s.node) {
+				if sleepUntil(s.lifetime, time.Now().Add(tcpRetransmissionTime)) != nil {
+					return 0, io.EOF
+				}
 			}
 			s.unread = next.data
 			continue

@@ -23,7 +23,7 @@ type socket struct {
 
 	ticksSinceRead atomic.Int64
 	// onRead, if not nil, reports bytes before TLS has their whole record, which can take several ticks on a full link.
-	onRead func()
+	onRead func(byteCount int)
 
 	mutex      sync.Mutex
 	backlog    []byte
@@ -45,7 +45,7 @@ func newSocket(lifetime context.Context, connection net.Conn) *socket {
 func (s *socket) Read(buffer []byte) (int, error) {
 	byteCount, err := s.Connection.Read(buffer)
 	if s.onRead != nil {
-		s.onRead()
+		s.onRead(byteCount)
 	}
 	return byteCount, err
 }

@@ -17,6 +17,8 @@ type Stats struct {
 	OpenConnections int `json:"open_connections"`
 	// MissingNeighbors is the number of backbone neighbors without a working direct connection.
 	MissingNeighbors int `json:"missing_neighbors"`
+	// BlockedNodes get small packets from this node, but not its frames.
+	BlockedNodes []model.NodeID `json:"blocked_nodes,omitempty"`
 	// UnreachableNodes are the listed nodes to which no path leads, in ascending order.
 	UnreachableNodes []model.NodeID `json:"unreachable_nodes,omitempty"`
 
@@ -65,6 +67,9 @@ func (s *Stats) addLink(l *link, isListed bool) {
 	s.QueuedBytes += l.queue.getSize()
 	if l.direct.Load() != nil {
 		s.OpenConnections++
+	}
+	if l.blockage.isBlocked.Load() {
+		s.BlockedNodes = append(s.BlockedNodes, l.peer)
 	}
 	isStalled := l.queue.getSize() > 0 && l.timeouts.stallTicks >= redialTicks
 	if isStalled && isListed {

@@ -1,0 +1,104 @@
+//go:build !race
+
+package transport
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// laneCounter counts the frames from node 1, whose first byte is their lane.
+type laneCounter struct {
+	counts [wire.LaneCount]atomic.Int32
+}
+
+func (c *laneCounter) HandleFrame(_ model.NodeID, frame []byte) {
+	c.counts[frame[0]].Add(1)
+}
+
+func (*laneCounter) HandleReset(model.NodeID) {}
+
+// blockageFixture has three nodes, of which the first sends a heartbeat to the second every 100 ms.
+type blockageFixture struct {
+	*simulatedCluster
+	sender   *Transport
+	received laneCounter
+}
+
+func startBlockageFixture(t *testing.T) *blockageFixture {
+	f := &blockageFixture{simulatedCluster: newSimulatedCluster(t, 3, 3)}
+	for id := 1; id <= 3; id++ {
+		f.nodes[id-1] = &simulatedNode{Transport: New(f.openListener(id), Options{
+			Cluster: f.config, Node: model.NodeID(id), Handler: &f.received, Logger: slog.New(slog.DiscardHandler), Version: newVersionTracker(8),
+			Dial: func(ctx context.Context, _, address string) (net.Conn, error) { return f.dialNode(ctx, id, address) },
+		})}
+	}
+	f.sender = f.nodes[0].Transport
+	var heartbeats sync.WaitGroup
+	heartbeats.Go(func() {
+		for sleepUntil(t.Context(), time.Now().Add(100*time.Millisecond)) == nil {
+			f.sendFrame(wire.LaneControl, 0)
+		}
+	})
+	t.Cleanup(heartbeats.Wait)
+	f.sendFrame(wire.LaneMain, 0)
+	time.Sleep(5 * time.Second)
+	return f
+}
+
+func (f *blockageFixture) sendFrame(lane wire.Lane, paddingBytes int) {
+	f.sender.Send(2, lane, append([]byte{byte(lane)}, make([]byte, paddingBytes)...))
+	f.sender.Flush()
+}
+
+func (f *blockageFixture) countHeartbeats(duration time.Duration) int {
+	previous := f.received.counts[wire.LaneControl].Load()
+	time.Sleep(duration)
+	return int(f.received.counts[wire.LaneControl].Load() - previous)
+}
+
+func TestHeartbeatsStopWhileFramesCannotArrive(t *testing.T) {
+	for name, isLost := range map[string]func(from, to int) bool{
+		"at the sender":   func(from, _ int) bool { return from == 1 },
+		"at the receiver": func(_, to int) bool { return to == 2 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startBlockageFixture(t)
+				f.losesLargeWrites.Store(&isLost)
+				f.sendFrame(wire.LaneMain, 2000)
+				time.Sleep(1200 * time.Millisecond)
+				require.Zero(t, f.countHeartbeats(time.Minute))
+				require.Equal(t, []model.NodeID{2}, f.sender.GetStats().BlockedNodes)
+
+				f.healAll()
+				time.Sleep(time.Second)
+				require.EqualValues(t, 2, f.received.counts[wire.LaneMain].Load())
+				require.InDelta(t, 10, f.countHeartbeats(time.Second), 1)
+			})
+		})
+	}
+}
+
+func TestHeartbeatsContinueWhileAnotherNodeCanRelayTheFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startBlockageFixture(t)
+		f.losesLargeWrites.Store(new(func(from, to int) bool { return from == 1 && to == 2 }))
+		for frameCount := 2; frameCount < 20; frameCount++ {
+			f.sendFrame(wire.LaneMain, 2000)
+			require.InDelta(t, 10, f.countHeartbeats(time.Second), 1)
+			require.EqualValues(t, frameCount, f.received.counts[wire.LaneMain].Load())
+		}
+	})
+}
