@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,11 @@ func bindAdminClient(command *cobra.Command, run func(client *admin.Client, argu
 			return usageError{err}
 		}
 		defer client.Close()
-		return run(client, arguments)
+		err = run(client, arguments)
+		if mismatch := client.GetConfigMismatch(); mismatch != nil {
+			return usageError{mismatch}
+		}
+		return err
 	}
 }
 
@@ -41,7 +46,7 @@ func bindReport(command *cobra.Command, getReport func(client *admin.Client, arg
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	bindAdminClient(command, func(client *admin.Client, arguments []string) error {
 		report, err := getReport(client, arguments)
-		if err != nil {
+		if err = cmp.Or(client.GetConfigMismatch(), err); err != nil {
 			return err
 		}
 		return errors.Join(writeReport(command.OutOrStdout(), report, *isJSON), report.Err())

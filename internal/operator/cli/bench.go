@@ -2,11 +2,13 @@ package cli
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/spf13/cobra"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/harness/workload"
+	"github.com/edgechase/edgechase/internal/server/admin"
 	"github.com/edgechase/edgechase/internal/server/node"
 )
 
@@ -45,15 +47,30 @@ func newBenchCommand() *cobra.Command {
 }
 
 // loadTarget returns the cluster, or nil for a valid PostgreSQL target.
-func (f *benchFlags) loadTarget() (*config.Cluster, error) {
+func (f *benchFlags) loadTarget(ctx context.Context) (*config.Cluster, error) {
 	if postgres := f.load.options.Postgres; postgres.URL != "" {
 		return nil, postgres.Validate()
 	}
-	return config.Load(f.configPath)
+	cluster, err := config.Load(f.configPath)
+	if err != nil {
+		return nil, err
+	}
+	return cluster, findConfigMismatch(ctx, cluster)
+}
+
+// findConfigMismatch ignores all other errors, because a load needs no admin port.
+func findConfigMismatch(ctx context.Context, cluster *config.Cluster) error {
+	client, err := admin.NewClient(cluster)
+	if err != nil {
+		return nil
+	}
+	defer client.Close()
+	_, _ = client.WithFailFast().GetNodeStatus(ctx, cluster.Nodes[0].ID)
+	return client.GetConfigMismatch()
 }
 
 func (f *benchFlags) run(command *cobra.Command) error {
-	cluster, err := f.loadTarget()
+	cluster, err := f.loadTarget(command.Context())
 	if err != nil {
 		return usageError{err}
 	}

@@ -1,6 +1,7 @@
 package explain_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -34,4 +35,18 @@ func TestCommandsRefuseAnotherClusterOrNode(t *testing.T) {
 		}
 	}
 	require.NoError(t, holder.Commit(t.Context()))
+}
+
+func TestCommandsRefuseAnotherShardCountByName(t *testing.T) {
+	t.Parallel()
+	f := explaintest.StartFixture(t, false)
+	edited, path := *f.Config, filepath.Join(t.TempDir(), "cluster.yaml")
+	edited.ShardCount++
+	require.NoError(t, edited.Save(path))
+	for _, arguments := range [][]string{{"status"}, {"deadlocks", "list"}, {"locks", "top"}, {"cluster", "wait"}, {"cluster", "rebalance"}} {
+		result := clustertest.RunCommand(t, append(arguments, "--config", path)...)
+		require.Equal(t, 2, result.ExitStatus, arguments)
+		require.Empty(t, result.Stdout, arguments)
+		require.Contains(t, result.Stderr, fmt.Sprintf("has shards: %d, but the cluster has %d", edited.ShardCount, f.Config.ShardCount), arguments)
+	}
 }

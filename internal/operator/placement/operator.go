@@ -74,6 +74,9 @@ func (o *Operator) pollViews(ctx context.Context, getView func() *View, check fu
 		if ctx.Err() != nil {
 			return nil, errors.Join(reason, context.Cause(ctx))
 		}
+		if mismatch := o.client.GetConfigMismatch(); mismatch != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, mismatch)
+		}
 		if err := view.checkCompatibility(); err != nil {
 			return nil, err
 		}
