@@ -62,6 +62,7 @@ func (p *pool) run() {
 	p.goroutines.Go(p.followCertificate)
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
+	hasChanged := true
 	for minCount := min(initialConnectionCount, p.options.MaxNodes); ; minCount = p.getMinConnectionCount() {
 		p.applyNextAddresses()
 		p.removeEndedConnections()
@@ -70,9 +71,11 @@ func (p *pool) run() {
 		p.supersedeRetiringConnections()
 		p.retireSurplusConnections()
 		p.dialAnyNodes(minCount)
-		p.publishRoutes()
+		p.publishRoutes(hasChanged)
+		hasChanged = false
 		select {
 		case <-p.changed:
+			hasChanged = true
 		case <-ticker.C:
 			// A timer's goroutine runs before the other runnable ones, and a socket's reader after them. Without
 			// this yield, a burst of goroutines in this process would count as a node's silence.
@@ -135,8 +138,16 @@ func (p *pool) startConnection(address string) {
 
 // publishRoutes wakes no waiter while no stream is usable. An outage collects a waiter per
 // transaction, and waking them all after each failed dial would delay the dial that succeeds.
-func (p *pool) publishRoutes() {
+func (p *pool) publishRoutes(mayHaveNewLeaders bool) {
 	previous, next := p.routes.Load(), p.buildRoutes()
+	if mayHaveNewLeaders || !slices.Equal(next.streams, previous.streams) {
+		p.indexRoutes(next)
+	} else {
+		next.leaders, next.nodeCount = previous.leaders, previous.nodeCount
+	}
+	if len(next.streams) > 0 {
+		next.misses = p.demand.getMissCounts(len(next.leaders))
+	}
 	if len(next.streams) == 0 {
 		next.replaced = previous.replaced
 	} else {
@@ -161,14 +172,16 @@ func (p *pool) buildRoutes() *routes {
 			built.streams = connection.streams
 		}
 	}
+	return built
+}
+
+func (p *pool) indexRoutes(built *routes) {
 	if len(built.streams) > 0 {
 		built.leaders = make([]*stream, built.streams[0].placement.Load().ShardCount)
-		built.misses = p.demand.getMissCounts(len(built.leaders))
 	}
 	if !p.options.DisableShardAffinity {
 		built.indexLeaders()
 	}
-	return built
 }
 
 // waitUntilConnected waits for one usable node, and briefly for the others, so

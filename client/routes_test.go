@@ -11,7 +11,7 @@ func TestFailedDialWakesNoWaiter(t *testing.T) {
 	connections := newPool(t.Context(), &Options{}, new(sync.WaitGroup))
 	awaited := connections.routes.Load()
 	connections.lastFailure = "connection refused"
-	connections.publishRoutes()
+	connections.publishRoutes(true)
 
 	select {
 	case <-awaited.replaced:

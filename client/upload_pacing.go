@@ -1,50 +1,59 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 )
 
 const (
+	// minPacedCallBytes spares smaller first calls a mutex and two timers. Admission credits limit those.
+	minPacedCallBytes = 16 << 10
 	// minChargedCommitBytes may keep a commit in the client's output for so long that its node takes the client for a slow one, and admits more.
 	minChargedCommitBytes = 64 << 10
 	// reservationTimeout lets transactions that wait for a lock or for their program keep their rate.
 	reservationTimeout = 250 * time.Millisecond
 )
 
-// paceFirstCall runs runCall once the upload window of the transaction's class has room for
-// its byteCount bytes of keys and values, for a large reply, and for a commit like the last large one of that class.
-func (t *Txn) paceFirstCall(ctx context.Context, byteCount int, runCall func() error) error {
+// requestUpload returns the use of an upload window by a call that takes locks and has byteCount bytes of keys and values, or nil.
+// A first call also counts a large reply. If it is small and mayReserve is set, it reserves a commit like the last large one of its class.
+func (t *Txn) requestUpload(byteCount int, deadline time.Time, mayReserve bool) *upload {
+	uploads, class := &t.client.uploads, t.options.Class
 	if t.stream != nil { // A holder must not wait behind new transactions.
-		if byteCount < minChargedCommitBytes {
-			return runCall()
-		}
-		charged := t.chargeCommit(byteCount)
-		err := runCall()
-		charged.finishCall(err)
-		return err
+		return t.chargeCommit(byteCount)
 	}
+	if t.watchdog != nil { // An upload window does not enforce the limit of a lock call.
+		return nil
+	}
+	if byteCount += uploads.estimateReplyBytes(class, deadline); byteCount >= minPacedCallBytes {
+		return uploads.requestUpload(class, byteCount, deadline)
+	}
+	if commitBytes := uploads.getCommitBytes(class); commitBytes > 0 && mayReserve {
+		reservation := uploads.requestUpload(class, commitBytes, deadline)
+		reservation.timeout = reservationTimeout
+		return reservation
+	}
+	return nil
+}
+
+// keepReservation returns admitted, unless that is for the commit.
+func (t *Txn) keepReservation(admitted *upload) (forCall *upload) {
+	if admitted.timeout != reservationTimeout {
+		return admitted
+	}
+	t.commitReservation = admitted
+	return nil
+}
+
+// paceFirstCall runs runCall once the result of requestUpload is admitted.
+func (t *Txn) paceFirstCall(ctx context.Context, byteCount int, runCall func() error) (err error) {
 	t.options.setDefaultClass()
-	if t.watchdog != nil { // Only a node can enforce the limit of a lock call.
-		return runCall()
-	}
-	uploads := &t.client.uploads
-	if byteCount += uploads.estimateReplyBytes(t.options.Class, t.getDeadline(ctx)); byteCount >= minPacedBytes {
-		pending := uploads.requestUpload(t.options.Class, byteCount, t.getDeadline(ctx))
-		if err := t.waitForUpload(ctx, pending); err != nil {
-			return err
+	if pending := t.requestUpload(byteCount, t.getDeadline(ctx), true); pending != nil {
+		if !pending.waitForAdmission(ctx, t.getRunDone()) {
+			return cmp.Or(t.getContextError(ctx), error(overloadError{uploadHorizon}))
 		}
-		err := runCall()
-		pending.finishCall(err)
-		return err
-	}
-	if commitBytes := uploads.getCommitBytes(t.options.Class); commitBytes > 0 {
-		pending := uploads.requestUpload(t.options.Class, commitBytes, t.getDeadline(ctx))
-		pending.timeout = reservationTimeout
-		if err := t.waitForUpload(ctx, pending); err != nil {
-			return err
-		}
-		t.commitReservation = pending
+		pending = t.keepReservation(pending)
+		defer func() { pending.finishCall(err) }()
 	}
 	return runCall()
 }
@@ -57,16 +66,6 @@ func (t *Txn) getDeadline(ctx context.Context) time.Time {
 	return deadline
 }
 
-func (t *Txn) waitForUpload(ctx context.Context, pending *upload) error {
-	if pending.waitForAdmission(ctx, t.getRunDone()) {
-		return nil
-	}
-	if err := t.getContextError(ctx); err != nil {
-		return err
-	}
-	return overloadError{uploadHorizon}
-}
-
 // runChargedCommit is runCommit, whose values count against the upload window if they are large.
 func (t *Txn) runChargedCommit(ctx context.Context, rows []heldRow) (err error) {
 	byteCount := 0
@@ -75,16 +74,17 @@ func (t *Txn) runChargedCommit(ctx context.Context, rows []heldRow) (err error) 
 			byteCount += len(rows[index].row.Value)
 		}
 	}
-	if byteCount >= minChargedCommitBytes {
-		charged := t.chargeCommit(byteCount)
-		defer func() { charged.finishCall(err) }()
-	}
+	charged := t.chargeCommit(byteCount)
+	defer func() { charged.finishCall(err) }()
 	t.releaseCommitReservation()
 	return t.runCommit(ctx, rows)
 }
 
-// chargeCommit replaces the reservation of a holder with the byteCount bytes of its commit.
+// chargeCommit replaces the reservation of a holder with the byteCount bytes of its commit. It returns nil for a small one.
 func (t *Txn) chargeCommit(byteCount int) *upload {
+	if byteCount < minChargedCommitBytes {
+		return nil
+	}
 	defer t.releaseCommitReservation()
 	return t.client.uploads.chargeCommit(t.options.Class, byteCount)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// minPacedBytes of keys and values make a first call larger than the messages that answer or refuse it.
+	// minPacedBytes of keys and values make a snapshot read larger than the messages that refuse it.
 	minPacedBytes = 256
 	// A window has minUploadBytes, plus the bytes of the calls that were served in the last uploadHorizon.
 	// All clients may upload that minimum at once, in front of the nodes' probes.
@@ -201,8 +201,11 @@ func (u *upload) waitForAdmission(ctx context.Context, runDone <-chan struct{}) 
 	return true
 }
 
+// startTimeout does nothing after its first call.
 func (u *upload) startTimeout() {
-	u.expiry = time.AfterFunc(u.timeout, u.returnBytes)
+	if u.expiry == nil {
+		u.expiry = time.AfterFunc(u.timeout, u.returnBytes)
+	}
 }
 
 // release returns the bytes of an admitted upload, unless it has timed out.
@@ -215,7 +218,7 @@ func (u *upload) release() {
 // finishCall takes the result of an admitted call. Only a success or a failed condition shows that the cluster can serve more.
 func (u *upload) finishCall(err error) {
 	switch {
-	case !u.expiry.Stop():
+	case u == nil || !u.expiry.Stop():
 	case err == nil || errors.Is(err, ErrConditionFailed):
 		u.adjustWindow(2*u.byteCount, u.byteCount, false)
 		time.AfterFunc(uploadHorizon, func() { u.adjustWindow(-u.byteCount, -u.byteCount, true) })

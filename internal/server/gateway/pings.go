@@ -14,12 +14,30 @@ import (
 // its transactions elsewhere, which multiplies the load. A loop that is stalled for longer than Loop.IsLate allows stays silent.
 const maxPingDelay = 100 * time.Millisecond
 
+// servingShardCache lets the pings of thousands of clients share one scan of a loop's replicas. That loop owns it.
+type servingShardCache struct {
+	// shards is replaced and never changed, because placements keep it.
+	shards []uint32
+	expiry time.Time
+}
+
+func (c *servingShardCache) listShards(loop Loop) []uint32 {
+	const retention = 10 * time.Millisecond
+	if now := time.Now(); now.After(c.expiry) {
+		c.shards, c.expiry = nil, now.Add(retention)
+		for _, shard := range loop.GetServingShards() {
+			c.shards = append(c.shards, uint32(shard))
+		}
+	}
+	return c.shards
+}
+
 // postPing answers a ping in its turn, and also at maxPingDelay if that is earlier.
 func (r *receiver) postPing(weight int64) {
 	timer := time.AfterFunc(maxPingDelay, r.answerPingUrgently)
 	r.loop.Post(func() {
 		timer.Stop()
-		r.answerPing()
+		r.sendPlacement()
 		r.postedBytes.Release(weight)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -22,7 +23,8 @@ type session struct {
 	end             context.CancelCauseFunc // io.EOF is the cause of a normal end
 	id              uint64
 	outbox          *outbox
-	uploadBudget    *uploadBudget // the node's
+	uploadBudget    *uploadBudget      // the node's
+	servingShards   *servingShardCache // the loop's
 	hasBulkReceiver atomic.Bool
 
 	flush          func() // flushReplies, bound once
@@ -39,11 +41,12 @@ type session struct {
 
 func openSession(stream grpc.ServerStream, service *storeService, loopIndex int) *session {
 	s := &session{
-		stream:       stream,
-		options:      &service.options,
-		loop:         service.options.Loops[loopIndex],
-		id:           service.lastSessionID.Add(1),
-		uploadBudget: service.uploadBudget,
+		stream:        stream,
+		options:       &service.options,
+		loop:          service.options.Loops[loopIndex],
+		id:            service.lastSessionID.Add(1),
+		uploadBudget:  service.uploadBudget,
+		servingShards: &service.servingShards[loopIndex],
 	}
 	s.ctx, s.end = context.WithCancelCause(stream.Context())
 	s.outbox = newOutbox(&service.budget, findConnection(s.ctx), s.end)
@@ -113,6 +116,11 @@ func (s *session) scheduleResume() {
 
 // answerPing and the methods below run on the loop.
 func (s *session) answerPing() {
+	s.servingShards.expiry = time.Time{} // An unasked placement may announce a change.
+	s.sendPlacement()
+}
+
+func (s *session) sendPlacement() {
 	if s.transactions == nil {
 		return
 	}
@@ -124,9 +132,7 @@ func (s *session) answerPing() {
 		InitialCreditCount: coordinator.InitialCreditCount,
 	}
 	placement.Avoided = s.loop.IsAvoided()
-	for _, shard := range s.loop.GetServingShards() {
-		placement.ServingShards = append(placement.ServingShards, uint32(shard))
-	}
+	placement.ServingShards = s.servingShards.listShards(s.loop)
 	s.outbox.addPlacement(placement)
 	s.scheduleFlush()
 }
