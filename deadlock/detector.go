@@ -190,6 +190,10 @@ func (d *Detector) Repair() { d.repairer.repair() }
 // RepairShard is Repair for the case that only messages to shard may have been lost.
 func (d *Detector) RepairShard(shard ShardID) { d.repairer.repairShard(shard) }
 
+// RepairHolder is Repair for the case that only the probes to txn may have been lost, as when it has changed its coordinator.
+// It sends one probe for each contended lock that txn holds.
+func (d *Detector) RepairHolder(txn TxnID) { d.repairer.repairHolder(txn) }
+
 // RestoreFence adopts a durable fence of an earlier lock table, after the host has closed its rows.
 // victim and shards are the arguments of LockTable.CommitFence.
 func (d *Detector) RestoreFence(victim WaitID, shards []ShardID) {

@@ -10,7 +10,8 @@
 // transaction has at most one pending wait. Safety holds under any loss, delay,
 // duplication or reordering of messages. Detection needs a probe to arrive after the
 // lock request that its coordinator sent before it, and needs [Detector.Repair] and
-// [Detector.RaiseFloor] to be called after messages may have been lost.
+// [Detector.RaiseFloor] to be called after messages may have been lost. If a transaction
+// changes its coordinator, [Detector.RepairHolder] suffices.
 //
 // # Detection
 //

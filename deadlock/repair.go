@@ -35,6 +35,18 @@ func (r *repairer) repairShard(shard ShardID) {
 	}
 }
 
+// repairHolder skips a suspended lock, which probes all its holders when it resumes.
+func (r *repairer) repairHolder(txn TxnID) {
+	delete(r.probes.locations.entries, txn)
+	for _, key := range slices.Clone(r.graph.listHeldKeys(txn)) {
+		if lock := r.graph.vertices[key]; lock != nil && !lock.suspension.isSuspended {
+			template := lock.makeProbe()
+			lock.highestOriginRank, template.isBranched = template.originRank, lock.holderCount > 1
+			r.probes.sendProbes(lock, template, []TxnID{txn})
+		}
+	}
+}
+
 // repairLocks probes from the locks of keys. It leaves their budgets alone, so that a repair causes no sweep.
 func (r *repairer) repairLocks(keys []string) {
 	for workCount := 0; len(keys) > 0 && workCount < maxMessagesPerBatch; keys = keys[1:] {

@@ -15,13 +15,14 @@ func (a *MaxAges) Add(other MaxAges) {
 	*a = MaxAges{LockCall: max(a.LockCall, other.LockCall), Delay: max(a.Delay, other.Delay), Idle: max(a.Idle, other.Idle)}
 }
 
-func (a *MaxAges) addTxn(txn *transaction, now time.Duration) {
-	switch age := now - txn.limits.periodStart; {
-	case txn.lifecycle.hasLockCall():
+func (a *MaxAges) addAge(current state, age time.Duration) {
+	switch current {
+	case stateLocking, stateWithdrawing:
 		a.LockCall = max(a.LockCall, age)
-	case txn.lifecycle.isDelayed():
+	case stateDelayed:
 		a.Delay = max(a.Delay, age)
-	case txn.lifecycle.isIdle():
+	case stateIdle:
 		a.Idle = max(a.Idle, age)
+	default:
 	}
 }

@@ -26,6 +26,8 @@ type cancelDriver struct {
 type pendingCancel struct {
 	request   wire.RevocationRequest
 	callbacks []func(model.Outcome)
+	// changeCount is for shardRoutes.sendIfChanged.
+	changeCount uint64
 	// hasLimit makes the revocation end as soon as its shard is silent.
 	hasLimit bool
 	// mayBeginAgain means that the client may repeat the first call without naming this ID, so that no shard could refuse it.
@@ -83,9 +85,8 @@ func (d *cancelDriver) requestRevocation(cancel *pendingCancel, shard model.Shar
 		cancel.hasLimit && now > startTime && now > d.routes.pingLeaders(slices.Values([]model.ShardID{shard}), startTime, now):
 		d.finishCancel(cancel, model.OutcomeUnknown)
 	default:
-		if d.routes.confirmRoute(shard) {
-			d.routes.Send(shard, &cancel.request)
-		}
+		d.routes.sendIfChanged(shard, cancel.changeCount, &cancel.request)
+		cancel.changeCount = d.routes.GetChangeCount()
 		d.context.Schedule(queryInterval, func() { d.requestRevocation(cancel, shard, startTime) })
 	}
 }

@@ -39,15 +39,6 @@ func (d *claimDriver) needsClaim(txn *transaction, held *participant) bool {
 	return d.routes.GetEpoch(held.shard) > held.epoch && !hasVoted
 }
 
-func (d *claimDriver) checkClaims(txn *transaction) {
-	d.queryOwner(txn)
-	if !slices.ContainsFunc(txn.held.participants, func(held participant) bool { return d.needsClaim(txn, &held) }) {
-		txn.retries.resetClaimChecks()
-	} else if txn.retries.countClaimCheck() {
-		d.reclaimLocks(txn, selectAllShards)
-	}
-}
-
 // sendClaim completes claim and sends it. The route of shard must be ready.
 func (d *claimDriver) sendClaim(txn *transaction, shard model.ShardID, claim *wire.Claim) {
 	claim.Txn, claim.Owner, claim.Label, claim.Epoch = txn.id, txn.owner, txn.profile.label, d.routes.GetEpoch(shard)

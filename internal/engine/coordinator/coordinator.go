@@ -83,7 +83,8 @@ func New(options Options) *Coordinator {
 	txns := &txnTable{
 		context:       context,
 		router:        options.Router,
-		replaced:      replacedTxns{context: context, retention: options.Cluster.Timers.Coordinator, counts: map[model.TxnID]int{}},
+		replaced:      replacedTxns{retention: options.Cluster.Timers.Coordinator, byID: map[model.TxnID]*replacedTxn{}},
+		resumedShards: map[*transaction][]model.ShardID{},
 		coordinatorID: model.MakeCoordinatorID(context.Node, context.LoopIndex, cmp.Or(context.Incarnation, context.Random.Uint32())),
 		resumed:       map[model.TxnID]*transaction{},
 		lastSerial:    wire.Serial(context.NextTimestamp()),

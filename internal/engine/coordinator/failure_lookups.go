@@ -19,6 +19,8 @@ type failureLookup struct {
 	// number is 0 until the lookup starts.
 	number    model.Timestamp
 	startTime time.Duration
+	// changeCount is for shardRoutes.sendIfChanged.
+	changeCount uint64
 	// end is reported if no shard knows of a failure.
 	end ending
 	// hasLimit makes the lookup end as soon as a shard is silent.
@@ -41,7 +43,7 @@ type failureLookupDriver struct {
 func (d *failureLookupDriver) startLookup(txn *transaction, end ending, hasLimit bool) {
 	lookup := txn.failureLookup
 	lookup.number, lookup.startTime = d.context.NextTimestamp(), d.context.Now()
-	lookup.pendingShards = slices.Clone(lookup.callShards)
+	lookup.pendingShards, lookup.changeCount = slices.Clone(lookup.callShards), 0
 	lookup.end, lookup.hasLimit = end, hasLimit || end.outcome == model.OutcomeCanceled
 	d.byNumber[lookup.number] = txn
 	d.context.Schedule(1, func() { d.sendQueries(lookup.number) })
@@ -66,10 +68,9 @@ func (d *failureLookupDriver) sendQueries(number model.Timestamp) {
 		query.Generation = txn.owner.Generation
 	}
 	for _, shard := range txn.failureLookup.pendingShards {
-		if d.routes.confirmRoute(shard) {
-			d.routes.Send(shard, query)
-		}
+		d.routes.sendIfChanged(shard, lookup.changeCount, query)
 	}
+	lookup.changeCount = d.routes.GetChangeCount()
 	d.context.Schedule(min(queryInterval, remaining), func() { d.sendQueries(number) })
 }
 

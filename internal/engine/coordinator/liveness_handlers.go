@@ -7,5 +7,5 @@ import (
 
 func init() {
 	setHandler(func(c *Coordinator, from model.NodeID, query *wire.LivenessQuery) { c.handleLivenessQuery(from, query) })
-	setHandler(func(c *Coordinator, from model.NodeID, ping *wire.LivenessPing) { c.answerLivenessPing(from, ping) })
+	setHandler((*Coordinator).answerLivenessPing)
 }

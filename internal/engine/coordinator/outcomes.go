@@ -11,12 +11,10 @@ import (
 )
 
 const (
-	// queryInterval is the period at which unanswered outcome queries are repeated.
+	// queryInterval is the period at which lookups and cancels check their deadlines and routes.
 	queryInterval = 100 * time.Millisecond
 	// maxScanQueries limits the queries that a loop sends per queryInterval in rounds to all shards.
 	maxScanQueries = 8192
-	// maxScanRepeatInterval bounds the backoff of those rounds. Each copy of a query can cost its shard a log entry and a read.
-	maxScanRepeatInterval = 8 * queryInterval
 	// maxPendingScanQueries is the number of unanswered queries of those rounds, to shards with a route, at which a loop queues further rounds.
 	maxPendingScanQueries = 1024
 )
@@ -75,8 +73,8 @@ type outcomeLookup struct {
 	chargedQueryCount int
 	// unsentShards are due for a query, which a missing route or maxScanQueries has delayed.
 	unsentShards []model.ShardID
-	// All pendingShards of a scan are due again repeatInterval after activityTime, which is that of its last repetition or answer.
-	activityTime, repeatInterval time.Duration
+	// changeCount is routing.Router.GetChangeCount at the last check. A shard whose route has changed since is asked again.
+	changeCount uint64
 	// hasUnknownAnswer means that a shard no longer has, or could not read, the records of that time.
 	hasUnknownAnswer bool
 	// joined has the other lookups of the transaction that share this one's rounds to all shards.
@@ -153,7 +151,7 @@ func (d *lookupDriver) finishLookup(lookup *outcomeLookup, outcome model.Outcome
 }
 
 func (d *lookupDriver) startRound(lookup *outcomeLookup, round lookupRound) {
-	lookup.round, lookup.activityTime, lookup.repeatInterval = round, d.context.Now(), queryInterval
+	lookup.round, lookup.changeCount = round, d.routes.GetChangeCount()
 	if round == roundKeyShard {
 		lookup.pendingShards = []model.ShardID{d.routes.findShard([]byte(lookup.request.FirstWriteKey))}
 	} else {
@@ -176,10 +174,12 @@ func (d *lookupDriver) sendQueries(number model.Timestamp) {
 		d.finishLookup(lookup, model.OutcomeUnknown)
 		d.startQueuedScans()
 	default:
-		if d.isRepetitionDue(lookup) {
-			lookup.unsentShards = append(lookup.unsentShards[:0], lookup.pendingShards...)
-			lookup.activityTime, lookup.repeatInterval = d.context.Now(), min(2*lookup.repeatInterval, maxScanRepeatInterval)
+		for _, shard := range lookup.pendingShards {
+			if d.routes.Watch(shard); d.routes.HasChangedSince(shard, lookup.changeCount) && !slices.Contains(lookup.unsentShards, shard) {
+				lookup.unsentShards = append(lookup.unsentShards, shard)
+			}
 		}
+		lookup.changeCount = d.routes.GetChangeCount()
 		query := &wire.OutcomeQuery{Txn: lookup.request.Txn, Number: number}
 		lookup.unsentShards = slices.DeleteFunc(lookup.unsentShards, func(shard model.ShardID) bool {
 			if _, isPending := slices.BinarySearch(lookup.pendingShards, shard); !isPending {
@@ -196,15 +196,6 @@ func (d *lookupDriver) sendQueries(number model.Timestamp) {
 			d.chargeRoutedQueries(d.byQuery[number])
 		})
 	}
-}
-
-// isRepetitionDue uses the longest interval while scans are queued, because load is then the likely cause of a missing answer.
-func (d *lookupDriver) isRepetitionDue(lookup *outcomeLookup) bool {
-	interval := lookup.repeatInterval
-	if len(d.queuedScans) > 0 {
-		interval = maxScanRepeatInterval
-	}
-	return lookup.round == roundKeyShard || d.context.Now() >= lookup.activityTime+interval
 }
 
 func (d *lookupDriver) endRound(number model.Timestamp) {
@@ -256,7 +247,6 @@ func (d *lookupDriver) handleReply(reply *wire.OutcomeReply) {
 	d.routes.MarkAlive(reply.Shard)
 	if index, isPending := slices.BinarySearch(lookup.pendingShards, reply.Shard); isPending {
 		d.removePendingShards(lookup, index, index+1)
-		lookup.activityTime = d.context.Now()
 	}
 	isCommitted := reply.Outcome == model.OutcomeCommitted
 	lookup.hasUnknownAnswer = lookup.hasUnknownAnswer || reply.Outcome == model.OutcomeUnknown

@@ -13,7 +13,7 @@ import (
 // is slow, or a pin defers the end of the wait. Only a failure may end the transaction (P9), and only the shard can confirm that
 // the wait has ended (P1). So the leader is pinged on the control lane, which has no queue, and each answer restarts the grace period.
 
-// scheduleOverdueCheck starts a timer if the call of txn reaches its limit before the next Coordinator.checkPendingRequests.
+// scheduleOverdueCheck starts a timer if the call of txn reaches its limit before the next Coordinator.checkTxns.
 func (d *lockDriver) scheduleOverdueCheck(txn *transaction) {
 	now := d.context.Now()
 	timeToLimit := txn.limits.graceStart - now

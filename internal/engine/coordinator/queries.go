@@ -29,9 +29,8 @@ func (t *txnTable) answerLivenessQuery(query *wire.LivenessQuery) *wire.Liveness
 }
 
 func (c *Coordinator) answerLivenessPing(from model.NodeID, ping *wire.LivenessPing) {
-	if ping.Coordinator == c.txns.coordinatorID {
-		c.Context.SendOnLane(from, wire.LaneControl, wire.Route(ping.Shard), &wire.LivenessPong{Coordinator: ping.Coordinator})
-	}
+	pong := &wire.LivenessPong{Coordinator: ping.Coordinator, IsFromSuccessor: ping.Coordinator != c.txns.coordinatorID}
+	c.Context.SendOnLane(from, ping.GetLane(), wire.Route(ping.Shard), pong)
 }
 
 // answerBlockerQuery counts a withdrawing transaction as ended, because a client that cancels does not wait for the reply.

@@ -1,24 +1,24 @@
 package coordinator
 
 import (
-	"math"
-	"time"
+	"iter"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // HandleRouteReady sends the requests that shard has not received or may have lost.
 func (c *Coordinator) HandleRouteReady(shard model.ShardID) {
-	c.repeatRequests(getShardBit(shard), func(candidate model.ShardID) bool { return candidate == shard })
+	c.repeatRequests(c.txns.listTxnsOn(shard), func(candidate model.ShardID) bool { return candidate == shard })
 }
 
 // HandleLinkReset repeats the pending requests to shards that peer leads.
 func (c *Coordinator) HandleLinkReset(peer model.NodeID) {
-	c.repeatRequests(math.MaxUint64, func(shard model.ShardID) bool { return c.Router.GetLeader(shard) == peer })
+	c.repeatRequests(c.txns.listTxns, func(shard model.ShardID) bool { return c.Router.GetLeader(shard) == peer })
 }
 
-func (c *Coordinator) repeatRequests(shardMask uint64, isAffected func(model.ShardID) bool) {
-	for txn := range c.txns.listTxnsOn(shardMask) {
+func (c *Coordinator) repeatRequests(txns iter.Seq[*transaction], isAffected func(model.ShardID) bool) {
+	for txn := range txns {
+		c.txns.unparkTxn(txn)
 		if txn.lifecycle.isResuming() {
 			c.resumes.sendClaims(txn, isAffected)
 			continue
@@ -35,35 +35,4 @@ func (c *Coordinator) repeatRequests(shardMask uint64, isAffected func(model.Sha
 			c.commits.sendRequests(txn, isAffected)
 		}
 	}
-}
-
-// checkInterval is how often transactions are checked for unreachable shards and expiry.
-// It is below model.LimitGracePeriod, so no call expires before its first check.
-const checkInterval = 250 * time.Millisecond
-
-func (c *Coordinator) scheduleCheck() {
-	if !c.checkTimer.IsPending() && c.txns.getCount() > 0 {
-		c.checkTimer = c.Context.Schedule(checkInterval, c.checkPendingRequests)
-		c.peers.start(c.txns)
-	}
-}
-
-func (c *Coordinator) checkPendingRequests() {
-	c.maxAges = MaxAges{}
-	for txn := range c.txns.listTxns {
-		if txn.lifecycle.isResuming() {
-			c.resumes.checkResume(txn)
-		} else {
-			c.claims.checkClaims(txn)
-		}
-		if txn.lifecycle.hasLockCall() || txn.isAwaitingRoute() {
-			c.locks.checkCall(txn)
-		} else if txn.lifecycle.hasCommitRequests() {
-			c.commits.checkCommit(txn)
-		}
-		c.locks.scheduleOverdueCheck(txn)
-		c.scheduleExpiry(txn)
-		c.maxAges.addTxn(txn, c.Context.Now())
-	}
-	c.scheduleCheck()
 }

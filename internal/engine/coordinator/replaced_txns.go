@@ -1,31 +1,61 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 // replacedTxns has the transactions that a later owner has recently taken from this coordinator. A shard that the
-// successor has yet to claim still asks here, and would refuse that claim if it heard that the transaction had ended (P9).
+// successor has yet to claim may ask here, and would refuse that claim if it heard that the transaction had ended (P9).
 type replacedTxns struct {
-	context *loop.Context
 	// retention is the time that a resume may take. A shard that it never claims releases the locks afterwards.
 	retention time.Duration
-	counts    map[model.TxnID]int
+	byID      map[model.TxnID]*replacedTxn
 }
 
-func (r *replacedTxns) add(id model.TxnID) {
-	r.counts[id]++
-	r.context.Schedule(r.retention, func() {
-		if r.counts[id]--; r.counts[id] == 0 {
-			delete(r.counts, id)
+type replacedTxn struct {
+	// generationCount is the number of its generations whose retention has not ended.
+	generationCount int
+	// shards get a wire.EndNotice after the last of them.
+	shards []model.ShardID
+}
+
+func (r *replacedTxns) contains(id model.TxnID) bool { return r.byID[id] != nil }
+
+func (t *txnTable) addReplaced(id model.TxnID) {
+	if t.replaced.byID[id] == nil {
+		t.replaced.byID[id] = new(replacedTxn)
+	}
+	replaced := t.replaced.byID[id]
+	replaced.generationCount++
+	t.context.Schedule(t.replaced.retention, func() {
+		if replaced.generationCount--; replaced.generationCount == 0 {
+			delete(t.replaced.byID, id)
+			t.sendEndNotices(id, replaced.shards)
 		}
 	})
 }
 
-func (r *replacedTxns) contains(id model.TxnID) bool { return r.counts[id] > 0 }
+// announceEnd precedes the end of a transaction that may stay in a shard's table without a release.
+func (t *txnTable) announceEnd(txn *transaction) {
+	shards := append(listUsedShards(txn), t.resumedShards[txn]...)
+	delete(t.resumedShards, txn)
+	if replaced := t.replaced.byID[txn.id]; replaced != nil {
+		replaced.shards = append(replaced.shards, shards...)
+	} else {
+		t.sendEndNotices(txn.id, shards)
+	}
+}
+
+func (t *txnTable) sendEndNotices(id model.TxnID, shards []model.ShardID) {
+	slices.Sort(shards)
+	for _, shard := range slices.Compact(shards) {
+		t.router.Send(shard, &wire.EndNotice{Txn: id, Coordinator: t.coordinatorID})
+	}
+}
 
 // finishReplaced ends a generation of a transaction that a later one may continue. It releases nothing.
 func (t *txnTable) finishReplaced(txn *transaction) {
@@ -33,7 +63,7 @@ func (t *txnTable) finishReplaced(txn *transaction) {
 	if txn.lifecycle.isCommitting() || txn.pipeline.isPending() || txn.lifecycle.isResuming() && txn.resumption.hasCommitCall() {
 		end.outcome = model.OutcomeUnknown
 	}
-	t.replaced.add(txn.id)
+	t.addReplaced(txn.id)
 	txn.client.markReplaced()
 	t.finish(txn, end)
 }

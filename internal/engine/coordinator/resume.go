@@ -35,6 +35,8 @@ type resumption struct {
 	heldShards []model.ShardID
 	// isCheckingStaging is set until the first claims are sent; see startStagingCheck.
 	isCheckingStaging bool
+	// hasFutureID means that shards may have dropped the claims; see isFutureID.
+	hasFutureID bool
 	// hasRecordedCancel means that a shard has a cancel or a rollback, so that no owner has committed, or can.
 	hasRecordedCancel bool
 	// callShards has the shards of the keys that the interrupted call locks, each once.
@@ -97,7 +99,7 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 		d.txns.finishReplaced(previous)
 	}
 	d.generations.addGeneration(txn.id, txn.owner.Generation)
-	progress.startTime = d.context.Now()
+	progress.startTime, progress.hasFutureID = d.context.Now(), isFutureID(d.context, txn.id)
 	txn.becomeResuming(progress)
 	d.txns.addResumed(txn)
 	for _, shard := range txn.resumption.pendingShards {
@@ -377,7 +379,7 @@ func (d *resumeDriver) listCallShards(call *pb.Call) (shards []model.ShardID) {
 	return slices.Compact(shards)
 }
 
-// checkResume repeats the unanswered claims, and times out a resume for which a shard has been unreachable.
+// checkResume times out a resume for which a shard has been unreachable.
 func (d *resumeDriver) checkResume(txn *transaction) {
 	shards := txn.resumption.pendingShards
 	index := slices.IndexFunc(shards, func(shard model.ShardID) bool { return !d.routes.confirmRoute(shard) })
@@ -389,7 +391,8 @@ func (d *resumeDriver) checkResume(txn *transaction) {
 		d.txns.failResume(txn, ending{outcome: model.OutcomeLockLost, detail: "the timestamp in resume.txn_id is over a minute ahead of the cluster's clock"})
 	case d.routes.trackReachability(txn, index < 0):
 		d.failUnlessCanceled(txn, shards[index], makeUnavailable(shards[index]))
-	case txn.retries.countClaimCheck():
+	case txn.resumption.hasFutureID && !isFutureID(d.context, txn.id):
+		txn.resumption.hasFutureID = false
 		d.sendClaims(txn, selectAllShards)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/routing"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 // shardRoutes adds to a Router the mapping of keys to shards, and the limit on waiting for a route.
@@ -25,6 +26,14 @@ func (r shardRoutes) findShard(key []byte) model.ShardID {
 func (r shardRoutes) confirmRoute(shard model.ShardID) (isReady bool) {
 	r.Watch(shard)
 	return r.GetEpoch(shard) != 0
+}
+
+// sendIfChanged sends request unless an earlier call, after which GetChangeCount returned changeCount, has done so over the same
+// intact route. changeCount is 0 in the first call. A copy on a timer would add to the backlog that delays the reply.
+func (r shardRoutes) sendIfChanged(shard model.ShardID, changeCount uint64, request wire.Message) {
+	if r.confirmRoute(shard) && r.HasChangedSince(shard, changeCount) {
+		r.Send(shard, request)
+	}
 }
 
 // trackReachability reports whether txn has now been without a route for Timers.Unavailable.

@@ -21,6 +21,8 @@ type transaction struct {
 	requests  lockRequests
 	// listIndex is the index in txnTable.list, until stateEnded.
 	listIndex int32
+	// isParked means that the periodic check skips the transaction; see parkedTxn.
+	isParked bool
 	// call is valid while hasLockCall.
 	call         lockCall
 	held         heldLocks

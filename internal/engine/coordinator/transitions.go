@@ -69,6 +69,9 @@ func (t *transaction) setState(next state, meetsPrecondition bool) {
 	if !meetsPrecondition || !t.lifecycle.tryEnter(next) {
 		panic(fmt.Sprintf("transaction %s: invalid transition from %s to %s", t.id, t.lifecycle.state, next))
 	}
+	if t.isParked {
+		t.client.session.coordinator.txns.unparkTxn(t)
+	}
 	if isSameCall := wasInCall && t.hasPendingCall(); !isSameCall {
 		t.limits.clearExpiry()
 	}

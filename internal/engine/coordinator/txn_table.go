@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -24,9 +25,13 @@ type txnTable struct {
 	resumed map[model.TxnID]*transaction
 	// list has the same transactions, in a deterministic order.
 	list []*transaction
-	// shardMasks is parallel to list, and has getShardBit of each shard that the transaction uses. A failed node
+	// shardMasks is parallel to list, and has getShardBits of each shard that the transaction uses. A failed node
 	// changes the routes of many shards at once, and visiting every transaction for each would stall the loop.
-	shardMasks      []uint64
+	shardMasks []uint64
+	// parked is parallel to list. An element is zero unless its transaction has isParked.
+	parked []parkedTxn
+	// resumedShards has the shards that each resumed transaction has used. It may have claimed some without a lock.
+	resumedShards   map[*transaction][]model.ShardID
 	outcomeCounts   [model.OutcomeCount]uint64
 	commitLatencies loop.Histogram
 	lastSerial      wire.Serial
@@ -65,31 +70,41 @@ func (t *txnTable) addResumed(txn *transaction) {
 func (t *txnTable) appendToList(txn *transaction) {
 	txn.requests.startNumbering(txn.owner)
 	txn.listIndex = int32(len(t.list))
-	t.list, t.shardMasks = append(t.list, txn), append(t.shardMasks, 0)
+	t.list, t.shardMasks, t.parked = append(t.list, txn), append(t.shardMasks, 0), append(t.parked, parkedTxn{})
 }
 
-func getShardBit(shard model.ShardID) uint64 { return 1 << (shard % 64) }
+// getShardBits returns two bits, so that few of hundreds of shards match the mask of a transaction.
+func getShardBits(shard model.ShardID) uint64 { return 1<<(shard%32) | 1<<(32+shard%31) }
 
 func (t *txnTable) addShard(txn *transaction, shard model.ShardID) {
-	t.shardMasks[txn.listIndex] |= getShardBit(shard)
+	t.shardMasks[txn.listIndex] |= getShardBits(shard)
+	if txn.owner.Generation > 0 && !slices.Contains(t.resumedShards[txn], shard) {
+		t.resumedShards[txn] = append(t.resumedShards[txn], shard)
+	}
 }
 
-// listTxnsOn is listTxns without most of the transactions that use no shard of shardMask.
-func (t *txnTable) listTxnsOn(shardMask uint64) iter.Seq[*transaction] {
+// listTxnsOn is listTxns without most of the transactions that do not use shard.
+func (t *txnTable) listTxnsOn(shard model.ShardID) iter.Seq[*transaction] {
+	shardBits := getShardBits(shard)
 	return func(yield func(*transaction) bool) {
 		for index := len(t.list) - 1; index >= 0; index = min(index, len(t.list)) - 1 {
-			if t.shardMasks[index]&shardMask != 0 && !yield(t.list[index]) {
+			if t.shardMasks[index]&shardBits == shardBits && !yield(t.list[index]) {
 				return
 			}
 		}
 	}
 }
 
+// find also unparks the transaction, which the caller may change.
 func (t *txnTable) find(id model.TxnID) *transaction {
-	if txn := prefetch.LoadObject(t.bySequence.Get(id.Sequence)); txn != nil && id.Coordinator == t.coordinatorID {
-		return txn
+	txn := prefetch.LoadObject(t.bySequence.Get(id.Sequence))
+	if txn == nil || id.Coordinator != t.coordinatorID {
+		txn = t.resumed[id]
 	}
-	return t.resumed[id]
+	if txn != nil {
+		t.unparkTxn(txn)
+	}
+	return txn
 }
 
 func (t *txnTable) getCount() int { return len(t.list) }
@@ -140,6 +155,9 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 		txn.backlogShare.removeCommit()
 	}
 	txn.client.isOutcomePresumed = txn.client.isOutcomePresumed || txn.lifecycle.isResuming() && txn.resumption.mayHaveOmittedCommit(end.outcome)
+	if end.outcome == model.OutcomeUnknown || txn.owner.Generation > 0 || txn.client.isReplaced || txn.requests.mayHaveLostWait {
+		t.announceEnd(txn)
+	}
 	txn.becomeEnded(end)
 	if txn.commit.isStaged && end.outcome == model.OutcomeUnknown {
 		t.stagedDigests.setValue(txn.id, txn.commit.stagedDigest)
@@ -149,8 +167,8 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 	last := t.list[lastIndex]
 	t.list[txn.listIndex], last.listIndex = last, txn.listIndex
 	t.list[lastIndex] = nil
-	t.shardMasks[txn.listIndex] = t.shardMasks[lastIndex]
-	t.list, t.shardMasks = t.list[:lastIndex], t.shardMasks[:lastIndex]
+	t.shardMasks[txn.listIndex], t.parked[txn.listIndex] = t.shardMasks[lastIndex], t.parked[lastIndex]
+	t.list, t.shardMasks, t.parked = t.list[:lastIndex], t.shardMasks[:lastIndex], t.parked[:lastIndex]
 	if txn.owner.Generation == 0 {
 		t.bySequence.Delete(txn.id.Sequence)
 	} else {

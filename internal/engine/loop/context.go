@@ -39,8 +39,10 @@ type Context struct {
 	CPUUsage   CPUUsage
 	// BusyTime is how long the finished iterations took, including their waits for a core.
 	BusyTime time.Duration
-	// OtherDelay is the longer of the delays of client calls, and of this node's packets outside the process.
+	// OtherDelay is the longest of the delays of client calls, of the detector's queued messages, and NetworkDelay.
 	OtherDelay time.Duration
+	// NetworkDelay is how long this node's packets wait outside the process. It also delays wire.LaneControl.
+	NetworkDelay time.Duration
 	// ClusterHistory identifies the cluster history of all shards that this loop leads or has a route to, or is 0 if there is none yet.
 	ClusterHistory uint64
 	// Incarnation names this run of the node in the IDs of its transactions. If it is 0, each loop draws its own.

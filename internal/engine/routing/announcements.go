@@ -54,7 +54,8 @@ func (r *Router) AnnounceLeader(getInfo func() wire.LeaderInfo) {
 		return
 	}
 	for _, node := range r.cluster.Nodes {
-		r.context.Send(node.ID, wire.RouteAllLoops, &info)
+		r.context.SendOnLane(node.ID, wire.LaneControl, wire.RouteAllLoops, &info)
+		r.context.Send(node.ID, wire.RouteAllLoops, &info) // A loss on the control lane is not reported.
 	}
 }
 

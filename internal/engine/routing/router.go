@@ -54,6 +54,7 @@ type Router struct {
 	searchNodes []model.NodeID
 	// resetNoticeTime advances by resetNoticeInterval with each ScheduleResetNotice.
 	resetNoticeTime time.Duration
+	changeCount     uint64
 }
 
 type route struct {
@@ -85,6 +86,12 @@ type route struct {
 	replicaTerm      uint64
 	queue            []wire.Encoded
 	queuedBytes      int
+	// hasDroppedMessages is set from a loss in queue until the wire.LossNotice. The search then continues although the route is unused.
+	hasDroppedMessages bool
+	// changeNumber is the Router's changeCount after the last event that may have lost a message to the shard, or its reply.
+	changeNumber uint64
+	// infoTime is the wire.LeaderInfo.Time of the last view that leader has sent.
+	infoTime model.Timestamp
 }
 
 // New returns a Router. It calls onReady whenever a route becomes ready or its lock table
@@ -102,6 +109,14 @@ func (r *Router) GetEpoch(shard model.ShardID) uint64 {
 		return route.epoch
 	}
 	return 0
+}
+
+// GetChangeCount returns a number for HasChangedSince. No route is ready before it exceeds 0.
+func (r *Router) GetChangeCount() uint64 { return r.changeCount }
+
+// HasChangedSince reports whether a message to shard, or its reply, may have been lost since GetChangeCount returned changeCount.
+func (r *Router) HasChangedSince(shard model.ShardID, changeCount uint64) bool {
+	return r.routes[shard].changeNumber > changeCount
 }
 
 // GetLeader returns the last node that was known to serve shard, or 0.
@@ -126,6 +141,8 @@ func (r *Router) Send(shard model.ShardID, message wire.Message) int {
 	if route.queuedBytes < maxQueuedBytes {
 		route.queuedBytes += len(payload)
 		route.queue = append(route.queue, wire.Encoded{PayloadKind: message.Kind(), Payload: payload})
+	} else {
+		route.hasDroppedMessages = true
 	}
 	return wire.EnvelopeHeaderBytes + len(payload)
 }
@@ -209,9 +226,16 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 		route.replicas = append(route.replicas[:0], info.Replicas...)
 		route.replicaTerm = info.Term
 	}
+	isFromLeader := from == route.leader
+	if isFromLeader && info.Time < route.infoTime && info.OpenIndex <= route.openIndex {
+		return // The control lane has brought a later view.
+	}
+	if isFromLeader {
+		route.infoTime = info.Time
+	}
 	switch {
 	case info.Epoch == 0:
-		if route.isReady && from == route.leader {
+		if route.isReady && isFromLeader {
 			route.isReady, route.searchDelayTicks = false, r.getAnnouncementTicks()
 		}
 		if !route.isReady && route.searchDelayTicks == 0 && info.Leader != 0 && info.Leader != from && info.Leader != route.suggested {
@@ -223,7 +247,8 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 		if info.Epoch > route.epoch {
 			route.earlierLeaseExpiry = r.context.Now() + r.cluster.Timers.Lease + r.cluster.Timers.GetMaxLeaseExtension()
 		}
-		route.leader = from
+		r.changeCount++
+		route.leader, route.infoTime, route.changeNumber = from, info.Time, r.changeCount
 		route.epoch = info.Epoch
 		route.openIndex = info.OpenIndex
 		if route.isReady = true; r.isSparse() {
@@ -240,6 +265,12 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 
 // HandleLinkReset allows the queries to peer, which may have been lost, to be repeated.
 func (r *Router) HandleLinkReset(peer model.NodeID) {
+	r.changeCount++
+	for shard := range r.routes {
+		if route := &r.routes[shard]; route.leader == peer {
+			route.changeNumber, route.infoTime = r.changeCount, 0
+		}
+	}
 	for _, shard := range r.watched {
 		route := &r.routes[shard]
 		if r.isSparse() && slices.Contains(route.unanswered, peer) && slices.Contains(route.replicas, peer) {
@@ -266,12 +297,17 @@ func (r *Router) resumeRoute(shard model.ShardID, queue []wire.Encoded) {
 	sendQueued(true)
 	r.onReady(shard)
 	sendQueued(false)
+	if route := &r.routes[shard]; route.hasDroppedMessages {
+		route.hasDroppedMessages = false
+		r.Send(shard, new(wire.LossNotice))
+	}
 }
 
-// scheduleTick adds this node's queue delay. Its own backlog would otherwise end all its routes, whose searches would keep that backlog.
+// scheduleTick adds the delay of this node's packets. That would otherwise end all its routes, whose searches would keep the delay.
+// A backlog of the loop does not count, because the control lane overtakes it.
 func (r *Router) scheduleTick() {
 	if !r.timer.IsPending() {
-		r.timer = r.context.Schedule(tickInterval+r.context.QueueDelay(), r.checkWatchedRoutes)
+		r.timer = r.context.Schedule(tickInterval+r.context.NetworkDelay, r.checkWatchedRoutes)
 	}
 }
 
@@ -288,10 +324,12 @@ func (r *Router) checkWatchedRoutes() {
 	r.watched = slices.DeleteFunc(r.watched, func(shard model.ShardID) bool {
 		route := &r.routes[shard]
 		route.unusedTicks++
-		if !route.isAwaited || route.unusedTicks > ticksBeforeIdle {
+		isIdle := route.unusedTicks > ticksBeforeIdle
+		if isIdle && len(route.queue) > 0 {
+			route.queue, route.queuedBytes, route.hasDroppedMessages = nil, 0, true
+		}
+		if !route.isAwaited || isIdle && !route.hasDroppedMessages {
 			route.isWatched = false
-			route.queue = nil
-			route.queuedBytes = 0
 			route.unanswered = route.unanswered[:0]
 			return true
 		}
@@ -300,9 +338,11 @@ func (r *Router) checkWatchedRoutes() {
 			route.unanswered = route.unanswered[:0]
 		}
 		route.isReady = route.isReady && route.silentTicks < ticksBeforeSearch+r.getExtraSilentTicks()
-		if !route.isReady {
+		switch {
+		case isIdle && route.silentTicks%r.getRepeatTicks() != 0:
+		case !route.isReady:
 			r.searchForLeader(shard, route)
-		} else if route.silentTicks == ticksBeforeQuery+r.getExtraSilentTicks() {
+		case route.silentTicks == ticksBeforeQuery+r.getExtraSilentTicks():
 			// A backlog on the main lane must not end the route, because its return repeats every pending request.
 			r.context.SendOnLane(route.leader, wire.LaneControl, wire.Route(shard), &wire.LeaderQuery{})
 		}
@@ -337,6 +377,6 @@ func (r *Router) searchForLeader(shard model.ShardID, route *route) {
 func (r *Router) sendQuery(node model.NodeID, shard model.ShardID) {
 	if route := &r.routes[shard]; !slices.Contains(route.unanswered, node) {
 		route.unanswered = append(route.unanswered, node)
-		r.context.Send(node, wire.Route(shard), &wire.LeaderQuery{})
+		r.context.SendOnLane(node, wire.LaneControl, wire.Route(shard), &wire.LeaderQuery{})
 	}
 }

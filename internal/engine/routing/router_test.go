@@ -154,10 +154,10 @@ func TestHeldQueryIsAnsweredOnceWhenTheReplicaServes(t *testing.T) {
 	require.Equal(t, []int{1, 0}, []int{countAnswers(), countAnswers()})
 }
 
-func TestOwnQueueDelayPostponesTheEndOfASilentRoute(t *testing.T) {
-	for queueDelay, expectedEpoch := range map[time.Duration]uint64{0: 0, 4 * tickInterval: 1} {
+func TestOnlyNetworkDelayPostponesTheEndOfASilentRoute(t *testing.T) {
+	for networkDelay, expectedEpoch := range map[time.Duration]uint64{0: 0, 4 * tickInterval: 1} {
 		router := newTestRouter(3)
-		router.onReady, router.context.OtherDelay = func(model.ShardID) {}, queueDelay
+		router.onReady, router.context.NetworkDelay, router.context.InputDelay = func(model.ShardID) {}, networkDelay, time.Second
 		router.HandleLeaderInfo(2, &wire.LeaderInfo{Epoch: 1})
 		countQueries(router, 2*ticksBeforeSearch)
 		require.Equal(t, expectedEpoch, router.GetEpoch(0))

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/engine/loop"
@@ -35,8 +36,9 @@ func (b *backlog) initialize(context *loop.Context, machine Machine) {
 
 // takeInput reports whether any of the input came from outside this loop.
 func (b *backlog) takeInput(inbox *Inbox) (hasExternalInput bool) {
+	isFull := b.queues[classReplication].byteCount+b.queues[ClassMessage].byteCount >= MaxQueuedBytes
 	for class, arrived := range inbox.batches {
-		if target := &b.queues[class]; len(arrived.inputs) > 0 && (Class(class) != ClassMessage || target.byteCount < MaxQueuedBytes) {
+		if target := &b.queues[class]; len(arrived.inputs) > 0 && (!isFull || !slices.Contains(peerClasses[:], Class(class))) {
 			target.addBatch(arrived)
 			inbox.batches[class] = target.pool.takeBatch()
 			hasExternalInput = hasExternalInput || Class(class) != ClassLocal
@@ -58,15 +60,15 @@ func (b *backlog) runStarts(maxCount int) {
 
 // findReadyClasses leaves out the messages and calls that arrived after arrivalLimit.
 func (b *backlog) findReadyClasses(arrivalLimit time.Duration) (ready classSet) {
-	_, urgent := b.queues[ClassMessage].findUrgent()
 	for class, isReady := range [classCount]bool{
-		ClassControl: !b.queues[ClassControl].isEmpty(),
-		ClassLocal:   !b.queues[ClassLocal].isEmpty(),
-		ClassMessage: b.queues[ClassMessage].hasInputBefore(arrivalLimit),
-		ClassCall:    b.queues[ClassCall].hasInputBefore(arrivalLimit),
-		classUrgent:  urgent != nil,
-		classProbe:   !b.probes.isEmpty(),
-		classBulk:    !b.bulk.isEmpty(),
+		ClassControl:     !b.queues[ClassControl].isEmpty(),
+		ClassLocal:       !b.queues[ClassLocal].isEmpty(),
+		ClassMessage:     b.queues[ClassMessage].hasInputBefore(arrivalLimit),
+		ClassCall:        b.queues[ClassCall].hasInputBefore(arrivalLimit),
+		classUrgent:      b.findUrgentQueue() != nil,
+		classReplication: b.queues[classReplication].hasInputBefore(arrivalLimit),
+		classProbe:       !b.probes.isEmpty(),
+		classBulk:        !b.bulk.isEmpty(),
 	} {
 		if isReady {
 			ready |= 1 << class
@@ -99,14 +101,24 @@ func (b *backlog) runSlice(class Class) {
 	}
 }
 
-// expediteMessages leaves a message that the machine cannot take yet to its turn in ClassMessage.
+// findUrgentQueue returns nil unless one of peerClasses has an urgent message.
+func (b *backlog) findUrgentQueue() *queue {
+	for _, class := range peerClasses {
+		if _, urgent := b.queues[class].findUrgent(); urgent != nil {
+			return &b.queues[class]
+		}
+	}
+	return nil
+}
+
+// expediteMessages leaves a message that the machine cannot take yet to its turn in its class.
 func (b *backlog) expediteMessages() {
-	messages := &b.queues[ClassMessage]
 	for range sliceLength {
-		source, urgent := messages.findUrgent()
-		if urgent == nil {
+		messages := b.findUrgentQueue()
+		if messages == nil {
 			return
 		}
+		source, urgent := messages.findUrgent()
 		messages.skipUrgent()
 		envelope := source.getEnvelope(urgent)
 		if urgent.wasExpedited = envelope.IsBulk() || b.machine.CanDeliverEarly(envelope); urgent.wasExpedited {

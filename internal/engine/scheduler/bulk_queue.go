@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"time"
+
 	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -15,6 +17,11 @@ type bulkQueue struct {
 }
 
 func (q *bulkQueue) isEmpty() bool { return len(q.resolutions.turns)+len(q.probes.turns) == 0 }
+
+// getDelay returns the age of the next message of either kind, or 0.
+func (q *bulkQueue) getDelay(now time.Duration) time.Duration {
+	return max(q.resolutions.getDelay(now), q.probes.getDelay(now))
+}
 
 // getOpenBatch is queue.getOpenBatch for envelope.
 func (q *bulkQueue) getOpenBatch(envelope wire.Envelope, pool *batchPool) *batch {
@@ -38,6 +45,13 @@ type shardQueues struct {
 	// turns has exactly the queues that are not empty, in the order of delivery.
 	turns      []*queue
 	turnLength int
+}
+
+func (q *shardQueues) getDelay(now time.Duration) time.Duration {
+	if len(q.turns) == 0 {
+		return 0
+	}
+	return q.turns[0].getDelay(now)
 }
 
 func (q *shardQueues) getOpenBatch(route wire.Route, pool *batchPool) *batch {

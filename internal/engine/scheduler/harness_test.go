@@ -87,6 +87,9 @@ func makeEnvelope(text string) wire.Envelope {
 			envelope.Payload[0] |= flags
 		}
 	}
+	if strings.Contains(text, "append") {
+		envelope.Kind = wire.FirstReplicationKind
+	}
 	if strings.Contains(text, "heartbeat") {
 		envelope.Lane = wire.LaneControl
 	}

@@ -17,6 +17,8 @@ const (
 	ClassControl Class = iota
 	// ClassLocal has the messages that the loop sent to itself.
 	ClassLocal
+	// classReplication has the Raft messages of wire.LaneMain. Behind a backlog of requests, they would delay every fence and commit.
+	classReplication
 	// ClassMessage has all other messages, and the callbacks that are ordered with them.
 	ClassMessage
 	// ClassCall has the calls of clients.
@@ -26,7 +28,7 @@ const (
 
 // The classes to which a Scheduler moves work.
 const (
-	// classUrgent lets the urgent messages of ClassMessage overtake the others. None of those overtakes them.
+	// classUrgent lets the urgent messages of peerClasses overtake the others of their class. None of those overtakes them.
 	classUrgent = inboxClassCount + iota
 	// classProbe may be overtaken, but a probe never arrives before the lock request that it follows.
 	classProbe
@@ -34,6 +36,9 @@ const (
 	classBulk
 	classCount
 )
+
+// peerClasses have the messages of other loops that are not on wire.LaneControl. Together they are limited to MaxQueuedBytes.
+var peerClasses = [...]Class{classReplication, ClassMessage}
 
 // input is a callback or, if that is nil, a message whose payload is in its batch.
 type input struct {
@@ -103,6 +108,9 @@ func NewInbox(node model.NodeID, loopIndex int) *Inbox {
 // AddMessage copies a message from a frame with timestamp.
 func (b *Inbox) AddMessage(from model.NodeID, timestamp model.Timestamp, envelope wire.Envelope, now time.Duration) {
 	target := b.batches[ClassMessage]
+	if envelope.Lane == wire.LaneMain && envelope.IsReplication() {
+		target = b.batches[classReplication]
+	}
 	switch {
 	case envelope.Lane == wire.LaneControl:
 		target = b.batches[ClassControl]
@@ -121,12 +129,13 @@ func (b *Inbox) AddCallback(class Class, callback func(), now time.Duration) {
 
 // HasUrgentInput reports whether some input should not wait for the next round.
 func (b *Inbox) HasUrgentInput() bool {
-	return len(b.batches[ClassControl].inputs)+len(b.batches[ClassLocal].inputs)+len(b.batches[ClassMessage].urgentIndexes) > 0
+	return len(b.batches[ClassControl].inputs)+len(b.batches[ClassLocal].inputs)+
+		len(b.batches[classReplication].urgentIndexes)+len(b.batches[ClassMessage].urgentIndexes) > 0
 }
 
 // IsEmpty reports whether the Inbox has no input.
 func (b *Inbox) IsEmpty() bool {
-	return !b.HasUrgentInput() && len(b.batches[ClassMessage].inputs)+len(b.batches[ClassCall].inputs) == 0
+	return !b.HasUrgentInput() && len(b.batches[classReplication].inputs)+len(b.batches[ClassMessage].inputs)+len(b.batches[ClassCall].inputs) == 0
 }
 
 // IsFull reports whether the reader of a connection with lane should wait for the next TakeInput.
@@ -134,5 +143,5 @@ func (b *Inbox) IsFull(lane wire.Lane) bool {
 	if lane == wire.LaneControl {
 		return b.batches[ClassControl].getSize() >= MaxQueuedBytes
 	}
-	return b.batches[ClassMessage].getSize() >= MaxQueuedBytes
+	return b.batches[classReplication].getSize()+b.batches[ClassMessage].getSize() >= MaxQueuedBytes
 }

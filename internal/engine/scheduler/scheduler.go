@@ -24,7 +24,7 @@ const (
 	// Input gets at least as long as the last timers and flush took, up to maxCatchUpTime, or a long plan would starve it.
 	maxInputTime   = 2 * time.Millisecond
 	maxCatchUpTime = 20 * time.Millisecond
-	// backgroundTime is what a round spends on backgroundClasses if no other class has work. Their Raft entries share its flush.
+	// backgroundTime is what a round spends on backgroundClasses if no other class has work, unless they are late. Their Raft entries share its flush.
 	backgroundTime = maxInputTime / 2
 	// Until maxExtraRoundsTime, another round follows one that sent a message to its own loop. A pipelined
 	// hot row passes on once per round, and its commits would otherwise share too few writes.
@@ -79,6 +79,9 @@ type Scheduler struct {
 	lastOutputTime time.Duration
 	// timersHeldUntil is the end of the grace period by the Context's time, or 0.
 	timersHeldUntil time.Duration
+
+	// isLate means that some message had waited for over lateMessageDelay when the round began.
+	isLate bool
 
 	urgentWriteCount, earlyFlushCount int
 }
@@ -146,10 +149,13 @@ func (s *Scheduler) collectInput(isUrgentOnly bool) {
 
 func (s *Scheduler) measureBacklog() {
 	context, callDelay := s.context, s.backlog.queues[ClassCall].getDelay(s.now)
-	context.InputDelay = s.backlog.queues[ClassMessage].getDelay(s.now)
-	context.OtherDelay = max(callDelay, s.driver.GetNetworkDelay())
+	context.InputDelay = max(s.backlog.queues[classReplication].getDelay(s.now), s.backlog.queues[ClassMessage].getDelay(s.now))
+	context.NetworkDelay = s.driver.GetNetworkDelay()
+	detectorDelay := max(s.backlog.probes.getDelay(s.now), s.backlog.bulk.getDelay(s.now))
+	context.OtherDelay = max(callDelay, detectorDelay, context.NetworkDelay)
+	s.isLate = max(context.InputDelay, detectorDelay) > lateMessageDelay
 	context.StartDelay = s.backlog.starts.getDelay(s.now)
-	context.HasBacklog = !s.backlog.starts.isEmpty() || max(context.InputDelay, callDelay) > maxInputTime
+	context.HasBacklog = s.isLate || !s.backlog.starts.isEmpty() || max(context.InputDelay, callDelay) > maxInputTime
 }
 
 // runInput runs the input from before the round, and urgent input that arrives meanwhile, until deadline.
@@ -157,14 +163,14 @@ func (s *Scheduler) runInput(deadline time.Duration) {
 	roundStart, usedBackgroundTime := s.now, time.Duration(0)
 	for s.now < deadline {
 		ready := s.backlog.findReadyClasses(roundStart)
-		if ready == 0 || ready&^backgroundClasses == 0 && usedBackgroundTime >= backgroundTime {
+		if ready == 0 || ready&^backgroundClasses == 0 && usedBackgroundTime >= backgroundTime && !s.isLate {
 			return
 		}
 		class, sliceStart := s.shares.selectClass(ready), s.now
 		s.backlog.runSlice(class)
 		s.sendUrgentOutput()
 		s.collectInput(true)
-		s.shares.charge(class, s.now-sliceStart)
+		s.shares.charge(class, s.now-sliceStart, s.isLate)
 		if backgroundClasses.has(class) {
 			usedBackgroundTime += s.now - sliceStart
 		}
@@ -174,7 +180,7 @@ func (s *Scheduler) runInput(deadline time.Duration) {
 // startTransactions starts a slice of the deferred transactions if the round has run all its messages and calls, and otherwise
 // only one. Each causes tens of times its own cost in messages, so an overload waits here, where it holds no lock.
 func (s *Scheduler) startTransactions(roundStart time.Duration) {
-	if s.backlog.queues[ClassMessage].hasInputBefore(roundStart) || s.backlog.queues[ClassCall].hasInputBefore(roundStart) {
+	if s.isLate || s.backlog.findReadyClasses(roundStart)&(1<<classReplication|1<<ClassMessage|1<<ClassCall) != 0 {
 		s.backlog.runStarts(1)
 	} else {
 		s.backlog.runStarts(sliceLength)

@@ -76,23 +76,61 @@ func TestBulkMessageDoesNotWaitForABacklogOfOthers(t *testing.T) {
 
 func TestBusyClassesShareTheLoopByWeight(t *testing.T) {
 	h := newHarness()
-	h.receiveMessages(repeatText("bulk", backlogLength)...)
-	h.receiveMessages(repeatText("probe", backlogLength)...)
-	h.receiveMessages(repeatText("request", backlogLength)...)
+	for _, text := range []string{"bulk", "probe", "request"} {
+		h.receiveMessages(repeatText(text, backlogLength)...)
+	}
 	for range backlogLength {
 		h.inbox.AddCallback(ClassCall, h.makeCallback("call"), h.clock)
 	}
+	h.clock += lateMessageDelay
 	for h.countEvents()["request"] == 0 {
 		h.RunIteration()
 	}
 	h.events = nil
+	h.receiveMessages(repeatText("append", backlogLength)...)
 	for range 20 {
 		h.RunIteration()
 	}
 	counts := h.countEvents()
-	for text, class := range map[string]Class{"call": ClassCall, "probe": classProbe, "bulk": classBulk} {
+	require.InEpsilon(t, 1.0/lateCallDivisor, float64(counts["call"])/float64(counts["request"]), 0.1)
+	for text, class := range map[string]Class{"append": classReplication, "probe": classProbe, "bulk": classBulk} {
 		require.InEpsilon(t, float64(weights[class])/baseWeight, float64(counts[text])/float64(counts["request"]), 0.1, text)
 	}
+}
+
+func TestCallsHaveTheirFullShareUntilMessagesAreLate(t *testing.T) {
+	h := newHarness()
+	h.receiveMessages(repeatText("request", backlogLength)...)
+	for range backlogLength {
+		h.inbox.AddCallback(ClassCall, h.makeCallback("call"), h.clock)
+	}
+	for start := h.clock; h.clock < start+lateMessageDelay/2; {
+		h.RunIteration()
+	}
+	require.InEpsilon(t, h.countEvents()["request"], h.countEvents()["call"], 0.1)
+}
+
+func TestAppendsOvertakeABacklogOfRequestsInOrder(t *testing.T) {
+	h := newHarness()
+	h.receiveMessages(repeatText("request", backlogLength)...)
+	h.receiveMessages("append 1", "append 2")
+	h.RunIteration()
+	require.Equal(t, []string{"append 1", "append 2"}, h.events[:2])
+}
+
+func TestLateProbesDelayTheStartOfTransactions(t *testing.T) {
+	h := newHarness()
+	h.receiveMessages(repeatText("probe", 4*backlogLength)...)
+	for h.context.QueueDelay() <= lateMessageDelay || !h.backlog.queues[ClassMessage].isEmpty() {
+		h.RunIteration()
+	}
+	for range backlogLength {
+		h.context.DeferStart(h.makeCallback("start"))
+	}
+	h.events = nil
+	h.RunIteration()
+	require.Equal(t, 1, h.countEvents()["start"])
+	require.GreaterOrEqual(t, h.countEvents()["probe"], int(maxInputTime/messageCost))
 }
 
 func TestCallsDoNotWaitForABacklogOfStarts(t *testing.T) {

@@ -4,11 +4,12 @@ import "time"
 
 // weights are the shares of the loop's time while several classes have work. Any class may use all that the others leave.
 var weights = [classCount]time.Duration{
-	classUrgent:  4 * baseWeight,
-	ClassLocal:   4 * baseWeight,
-	ClassMessage: baseWeight,
-	ClassCall:    baseWeight,
-	classProbe:   baseWeight,
+	classUrgent:      4 * baseWeight,
+	ClassLocal:       4 * baseWeight,
+	classReplication: 2 * baseWeight,
+	ClassMessage:     baseWeight,
+	ClassCall:        baseWeight,
+	classProbe:       4 * baseWeight,
 	// The victims of one row can need a second of one loop, and P3 allows two. So they get two thirds of it
 	// beside messages and calls, whose delay then makes admission reduce the other load.
 	classBulk: 4 * baseWeight,
@@ -16,8 +17,15 @@ var weights = [classCount]time.Duration{
 
 const baseWeight = 2
 
+// While messages wait for over lateMessageDelay, the share of calls is divided by lateCallDivisor. Each call causes several times its own
+// cost in messages. Those would fill MaxQueuedBytes, after which even the urgent ones wait in the sockets (P3). Calls wait in their clients.
+const (
+	lateMessageDelay = 25 * time.Millisecond
+	lateCallDivisor  = 16
+)
+
 // selectionOrder resolves ties.
-var selectionOrder = [...]Class{classUrgent, ClassLocal, classProbe, ClassMessage, ClassCall, classBulk}
+var selectionOrder = [...]Class{classUrgent, ClassLocal, classProbe, classReplication, ClassMessage, ClassCall, classBulk}
 
 // classSet has bit c set for Class c.
 type classSet uint8
@@ -50,8 +58,12 @@ func (s *shares) selectClass(ready classSet) (selected Class) {
 }
 
 // charge follows the work of the selected class. An elapsed time above maxInputTime is mostly a pause, which no class caused.
-func (s *shares) charge(selected Class, elapsed time.Duration) {
+func (s *shares) charge(selected Class, elapsed time.Duration, isLate bool) {
+	cost := min(elapsed, maxInputTime)
+	if selected == ClassCall && isLate {
+		cost *= lateCallDivisor
+	}
 	if selected != ClassControl {
-		s.finishTags[selected] = s.virtualTime + 1 + min(elapsed, maxInputTime)/weights[selected]
+		s.finishTags[selected] = s.virtualTime + 1 + cost/weights[selected]
 	}
 }

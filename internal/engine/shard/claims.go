@@ -25,6 +25,9 @@ type claimKeeper struct {
 	holds      *holdKeeper
 	findCommit func(txn model.TxnID, done func(model.Outcome))
 	sendReply  func(*wire.Claim, wire.ClaimReply)
+	auditor    *txnAuditor
+	// loadForRequest is replica.loadForRequest.
+	loadForRequest func(set *restrictionSet, txn model.TxnID, request wire.Message, done func())
 
 	blocked blockedClaims
 }
@@ -79,6 +82,7 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 		restrictions.add(txn.ID, restriction{restoredEpoch: claim.Epoch}) // A vote and a resume can precede the next entry.
 		k.restrictor.proposeLazily(stored.SetOwner, txn.ID, &stored.OwnerBody{RestoredEpoch: claim.Epoch}, func() {})
 		k.waits.probeOwner(txn)
+		k.auditor.addSuspect(txn)
 	}
 	switch {
 	case claim.MayRepeatSteps && claim.Owner.Generation > k.refusals.getMinGeneration(claim.Txn):
@@ -203,9 +207,9 @@ func (k *claimKeeper) answerClaim(claim *wire.Claim) {
 	switch txn := k.txns.find(claim.Txn); {
 	case !k.env.isCurrent:
 	case !k.restrictor.set.isLoaded(claim.Txn):
-		k.restrictor.set.loadRestriction(claim.Txn, func() { k.answerClaim(claim) })
+		k.loadForRequest(k.restrictor.set, claim.Txn, claim, func() { k.answerClaim(claim) })
 	case claim.IsResume && claim.IsCommitting && !k.refusals.txns.isLoaded(claim.Txn): // See describeClaimedTxn.
-		k.refusals.txns.loadRestriction(claim.Txn, func() { k.answerClaim(claim) })
+		k.loadForRequest(&k.refusals.txns, claim.Txn, claim, func() { k.answerClaim(claim) })
 	case k.restrictor.set.byTxn.Get(claim.Txn).refusesResumes:
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimCanceled})
 	case k.restrictor.set.isReplaced(claim.Txn, claim.Owner):
@@ -241,7 +245,7 @@ func (k *claimKeeper) hasVoted(txn *transaction, claim *wire.Claim) bool {
 		(votedEpoch == claim.Epoch || !restrictions.mustRefuse(claim.Txn, claim.MayBeVictim))
 }
 
-// handleRevocationRequest makes an operator's cancel, an idle timeout or a rollback final. The coordinator repeats the request until it is answered.
+// handleRevocationRequest makes an operator's cancel, an idle timeout or a rollback final.
 func (k *claimKeeper) handleRevocationRequest(request *wire.RevocationRequest) {
 	id, restrictions := request.Txn, k.restrictor.set
 	kind, isRecorded := stored.Cancel, restrictions.byTxn.Get(id).isCanceled
@@ -253,15 +257,16 @@ func (k *claimKeeper) handleRevocationRequest(request *wire.RevocationRequest) {
 	switch txn := k.txns.find(id); {
 	case !k.env.isCurrent:
 	case !restrictions.isLoaded(id):
-		restrictions.loadRestriction(id, func() { k.handleRevocationRequest(request) })
+		k.loadForRequest(restrictions, id, request, func() { k.handleRevocationRequest(request) })
 	case !reply.IsReplaced && !isRecorded && k.restrictor.hasProposedSuccessor(id, request.Owner):
 		// A replica that has archived that successor would apply the command.
 		k.restrictor.propose(stored.SetOwner, id, model.Owner{}, func() { k.handleRevocationRequest(request) })
 	case !reply.IsReplaced && !isRecorded:
 		k.restrictor.propose(kind, id, request.Owner, func() { k.handleRevocationRequest(request) })
 	case !reply.IsReplaced && txn != nil && !txn.State.isEnded():
+		k.txns.held.holdMessage(id, makeOwnMessage(k.env.context, k.env.shard, request))
 		if !txn.State.hasProposedWrites() { // The prepare of a pipelined call ends with its abort.
-			k.releaser.revokeTxn(txn, func() { k.handleRevocationRequest(request) })
+			k.releaser.revokeTxn(txn, func() {})
 		}
 	default:
 		k.env.context.SendToCoordinator(request.Owner.GetCoordinator(id), reply)
@@ -272,7 +277,7 @@ func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {
 	mustWithdraw := txn.Wait != nil && !claim.KeepsWait
 	switch phase := txn.State.phase; {
 	case phase == phaseCommitting || phase == phasePreparing:
-		// The coordinator repeats the claim, after the command has been applied.
+		k.txns.held.holdMessage(txn.ID, makeOwnMessage(k.env.context, k.env.shard, claim))
 	case (phase == phasePrepared || phase == phaseStaged) && !claim.IsResume:
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimLockLost})
 	case k.holds.blockingHold != nil:
@@ -281,7 +286,11 @@ func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {
 		k.detector.RunWhenUnpinned(txn.ID, func() { k.answerClaim(claim) })
 	default:
 		reply := k.describeClaimedTxn(txn)
-		txn.State.owner, txn.State.isOwnerUnconfirmed, txn.State.sweepCount = claim.Owner, false, 0
+		k.txns.removeFromOwner(txn)
+		k.txns.setOwner(txn, claim.Owner)
+		txn.State.isOwnerUnconfirmed = false
+		k.auditor.addSuspect(txn)
+		k.txns.held.retryRequests(txn.ID)
 		if mustWithdraw {
 			k.waits.dropReplacedWait(txn)
 			reply.Floor = txn.State.request.rankFloor

@@ -31,6 +31,8 @@ type commitParticipant struct {
 	unappliedCommits flatmap.TxnMap[model.TxnID, model.ShardID]
 	// unappliedAborts has the outcome of each possible victim that keeps its locks until its stored.AbortPrepared is applied.
 	unappliedAborts map[model.TxnID]model.Outcome
+	// queriedTxns includes each transaction that isAwaitingDecision.
+	queriedTxns []*transaction
 }
 
 // handleCommitRequest delivers a copy of message again if request has to wait for staged commits or for credit.
@@ -185,6 +187,7 @@ func (p *commitParticipant) startPrepare(txn *transaction, request *wire.CommitR
 func (p *commitParticipant) finishPrepare(id model.TxnID) {
 	if txn := p.txns.find(id); txn != nil && txn.State.isLiveIn(phasePreparing) {
 		txn.State.finishPrepare()
+		p.txns.held.retryRequests(id)
 		p.env.recorder.append(eventlog.Record{Type: eventlog.Prepare, Txn: id})
 		p.env.sendCommitReply(id, txn.State.owner, wire.CommitVotedYes)
 	}
@@ -201,7 +204,7 @@ func (p *commitParticipant) handleRelease(release *wire.Release) {
 		p.releaseForLaterOwner(*release)
 	case txn.State.owner != release.Owner && !seededbug.IsActive(seededbug.ObeyOldOwner):
 	case txn.State.isLiveIn(phasePrepared) && txn.State.isOwnerUnconfirmed: // An earlier owner may have committed it.
-		p.queryDecision(txn.ID, true)
+		p.queryDecision(txn)
 	case txn.State.hasProposedPrepare() && release.MayBeResumed:
 		// A later owner could commit the prepare on a successor that lacks the abort, after others have read its rows.
 		p.abortWhenApplied(txn, release.Outcome)
@@ -246,10 +249,21 @@ func (p *commitParticipant) continueRelease(release wire.Release) {
 	}
 }
 
-// queryDecision asks the primary of a prepared transaction for its decision.
-func (p *commitParticipant) queryDecision(id model.TxnID, isAbandoned bool) {
-	primary := p.env.buffers.decodePrepare(p.state.prepared.Get(id)).Primary
-	p.env.router.Send(primary, &wire.DecisionQuery{Txn: id, Shard: p.env.shard, HasCoordinator: !isAbandoned})
+// queryDecision asks the primary of the prepared txn for its decision, once. That presumes an abort, so the coordinator must have failed or left txn.
+func (p *commitParticipant) queryDecision(txn *transaction) {
+	if txn.State.hasDecisionQuery {
+		return
+	}
+	if len(p.queriedTxns) == cap(p.queriedTxns) {
+		p.queriedTxns = slices.DeleteFunc(p.queriedTxns, func(queried *transaction) bool { return !isAwaitingDecision(queried) })
+		p.queriedTxns = slices.Grow(p.queriedTxns, len(p.queriedTxns))
+	}
+	txn.State.hasDecisionQuery, p.queriedTxns = true, append(p.queriedTxns, txn)
+	p.env.router.Send(txn.State.primary, &wire.DecisionQuery{Txn: txn.ID, Shard: p.env.shard})
+}
+
+func isAwaitingDecision(txn *transaction) bool {
+	return txn.State.hasDecisionQuery && txn.State.isLiveIn(phasePrepared)
 }
 
 // handleDecision obeys only the primary of the prepare. The log gets at most one command that ends a prepare.
@@ -303,7 +317,7 @@ func (p *commitParticipant) abortPreparedVictim(txn *transaction) {
 	if txn.State.owner.Generation == 0 {
 		p.abortPrepared(txn, model.OutcomeDeadlock)
 	} else if txn.State.isLiveIn(phasePrepared) {
-		p.queryDecision(txn.ID, true)
+		p.queryDecision(txn)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/liveness"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -25,7 +26,6 @@ func TestPreparedTransactionWaitsForItsPrimary(t *testing.T) {
 	for _, changeLeader := range []func(){h.handOver, h.loseLeader} {
 		changeLeader()
 		runSweeps(h.replica.table, 1)
-		h.requireSent(&wire.DecisionQuery{Txn: txn.id, Shard: localShard, HasCoordinator: true})
 		h.requireReplies(&wire.LivenessReply{Coordinator: testCoordinator, Ended: []model.TxnID{txn.id}}, &wire.DecisionQuery{Txn: txn.id})
 		h.requireReplies(request, txn.makeCommitReply(wire.CommitVotedYes))
 		h.requireHolder(txn)
@@ -86,7 +86,7 @@ func TestReadOnlyVoteIsRepeatedWithinItsEpoch(t *testing.T) {
 func TestReadOnlyShardVotesNoAfterAnyLossOfLocks(t *testing.T) {
 	for name, loseLocks := range map[string]func(*protocolHarness, model.TxnID){
 		"leader loss":         func(h *protocolHarness, _ model.TxnID) { h.loseLeader() },
-		"coordinator timeout": func(h *protocolHarness, _ model.TxnID) { runSweeps(h.replica.table, 2*sweepsPerTimeout) },
+		"coordinator timeout": func(h *protocolHarness, _ model.TxnID) { runSweeps(h.replica.table, 2*liveness.SweepsPerTimeout) },
 		"end of retention":    func(h *protocolHarness, _ model.TxnID) { runSweeps(h.replica.table, 2*expiredRetentionSweeps) },
 		"outcome query":       (*protocolHarness).lookUpWithSilentOwner,
 		"replaced coordinator": func(h *protocolHarness, id model.TxnID) {

@@ -20,17 +20,11 @@ type commitPrimary struct {
 	early      *earlyReleaser
 	reclaims   *reclaimPeriod
 	findCommit func(txn model.TxnID, done func(model.Outcome))
-	// requestAbort is livenessSweeper.requestAbort.
+	// requestAbort is txnAuditor.requestAbort.
 	requestAbort func(*transaction) (isOwnerSilent bool)
 
-	// unacknowledged has the replicated decisions that some participants have not confirmed.
-	unacknowledged flatmap.TxnMap[model.TxnID, *pendingDecision]
-}
-
-type pendingDecision struct {
-	participants []model.ShardID
-	// isSwept is set by the first liveness sweep. Each later one repeats the decision.
-	isSwept bool
+	// unacknowledged has the participants that have not confirmed each replicated decision.
+	unacknowledged flatmap.TxnMap[model.TxnID, []model.ShardID]
 }
 
 func (p *commitPrimary) startCommit(txn *transaction, request *wire.CommitRequest) {
@@ -68,42 +62,42 @@ func (p *commitPrimary) repeatCommitReply(id model.TxnID, owner model.Owner) {
 // announceDecision tells the participants of a committed transaction, if it has any.
 func (p *commitPrimary) announceDecision(id model.TxnID) {
 	if body := p.state.decisions.Get(id); body != nil {
-		p.unacknowledged.Set(id, &pendingDecision{participants: slices.Clone(p.env.buffers.decodeCommit(body).Participants)})
-		p.sendDecision(id)
+		p.unacknowledged.Set(id, slices.Clone(p.env.buffers.decodeCommit(body).Participants))
+		p.sendDecision(id, func(model.ShardID) bool { return true })
 	}
 }
 
-func (p *commitPrimary) sendDecision(id model.TxnID) {
+func (p *commitPrimary) sendDecision(id model.TxnID, isSelected func(model.ShardID) bool) {
 	decision := &wire.Decision{Txn: id, Shard: p.env.shard, IsCommitted: true}
-	for _, participant := range p.unacknowledged.Get(id).participants {
-		p.env.router.Send(participant, decision)
+	for _, participant := range p.unacknowledged.Get(id) {
+		if isSelected(participant) {
+			p.env.router.Send(participant, decision)
+		}
 	}
 }
 
-func (p *commitPrimary) repeatDecisions() {
+// repeatDecisions follows a possible loss of the messages to or from the participants that isSelected accepts.
+func (p *commitPrimary) repeatDecisions(isSelected func(model.ShardID) bool) {
 	for _, id := range collectSortedIDs(p.unacknowledged.Keys) {
-		pending := p.unacknowledged.Get(id)
-		if pending.isSwept {
-			p.sendDecision(id)
-		}
-		pending.isSwept = true
+		p.sendDecision(id, isSelected)
 	}
 }
 
 func (p *commitPrimary) handleDecisionAck(ack *wire.DecisionAck) {
-	pending := p.unacknowledged.Get(ack.Txn)
-	if pending == nil {
+	pending, exists := p.unacknowledged.Lookup(ack.Txn)
+	if !exists {
 		return
 	}
-	pending.participants = slices.DeleteFunc(pending.participants, func(shard model.ShardID) bool { return shard == ack.Shard })
-	if len(pending.participants) == 0 {
+	if pending = slices.DeleteFunc(pending, func(shard model.ShardID) bool { return shard == ack.Shard }); len(pending) > 0 {
+		p.unacknowledged.Set(ack.Txn, pending)
+	} else {
 		p.unacknowledged.Delete(ack.Txn)
 		p.proposer.proposeLazily(stored.ForgetDecision, ack.Txn, nil)
 	}
 }
 
 // handleDecisionQuery presumes an abort: a commit is remembered until every participant has applied it, and a refused
-// transaction without locks here can never commit. One whose coordinator still runs it may not have arrived yet.
+// transaction without locks here can never commit. It holds the query of any other.
 func (p *commitPrimary) handleDecisionQuery(query *wire.DecisionQuery) {
 	id := query.Txn
 	txn, decision := p.txns.find(id), p.state.decisions.Get(id)
@@ -112,23 +106,28 @@ func (p *commitPrimary) handleDecisionQuery(query *wire.DecisionQuery) {
 	hasNoLocks := txn == nil && !p.reclaims.isClaimExpected(id) || txn != nil && txn.State.isReleased()
 	// Two owners may each have prepared on the other's primary, and would wait for each other.
 	hasOtherPrimary := txn != nil && txn.State.isLiveIn(phasePrepared)
-	if isCommitted || (hasNoLocks || hasOtherPrimary) && !query.HasCoordinator && p.ensureRefusal(id, func() { p.handleDecisionQuery(query) }) {
+	switch {
+	case !isCommitted && !hasNoLocks && !hasOtherPrimary:
+		p.txns.held.holdMessage(id, makeOwnMessage(p.env.context, p.env.shard, query))
+	case isCommitted || p.ensureRefusal(id, func() { p.handleDecisionQuery(query) }):
 		p.reclaims.closeTxn(id)
 		p.env.router.Send(query.Shard, &wire.Decision{Txn: id, Shard: p.env.shard, IsCommitted: isCommitted})
 	}
 }
 
-// handleOutcomeQuery stays silent while the commit is in the log, or only awaits its predecessors; the asker repeats its query.
+// handleOutcomeQuery holds the query until the transaction has ended here.
 // It leaves the abort of an open transaction to its owner, which may have staged the commit on another shard (P9).
 // If the owner is silent it ends the locks itself, except during a wait, because a coordinator repeats a first request that was lost.
 func (p *commitPrimary) handleOutcomeQuery(query wire.OutcomeQuery, node model.NodeID, route wire.Route) {
 	id := query.Txn
 	if txn := p.txns.find(id); txn != nil && !txn.State.isEnded() {
-		if txn.State.hasProposedWrites() || txn.State.isLiveIn(phaseStaged) && txn.State.hasDeferredCommit {
-			return
-		}
-		if txn.State.isReleased() || (seededbug.IsActive(seededbug.LookupAbortsStaged) || p.requestAbort(txn)) && txn.Wait == nil {
-			p.releaser.revokeTxn(txn, func() { p.handleOutcomeQuery(query, node, route) })
+		message := makeOwnMessage(p.env.context, p.env.shard, &query)
+		message.from, message.envelope.SourceLoop = node, uint8(route)
+		p.txns.held.holdMessage(id, message)
+		switch {
+		case txn.State.hasProposedWrites(), txn.State.isLiveIn(phaseStaged) && txn.State.hasDeferredCommit:
+		case txn.State.isReleased(), (seededbug.IsActive(seededbug.LookupAbortsStaged) || p.requestAbort(txn)) && txn.Wait == nil:
+			p.releaser.revokeTxn(txn, func() {})
 		}
 		return
 	}

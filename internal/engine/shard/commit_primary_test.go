@@ -5,6 +5,7 @@ import (
 
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/liveness"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -38,14 +39,12 @@ func TestProposedCommitKeepsItsLocks(t *testing.T) {
 	h.requireReplies(&wire.OutcomeQuery{Txn: txn.id})
 	h.requireReplies(&wire.DecisionQuery{Txn: txn.id, Shard: remoteShard})
 	h.replica.table.victims.releaseVictim(deadlock.VictimRelease{Victim: txn.id})
-	runSweeps(h.replica.table, 2*sweepsPerTimeout)
+	runSweeps(h.replica.table, 2*liveness.SweepsPerTimeout)
 	h.requireHolder(txn)
 
 	h.applyProposals()
-	h.requireSent(txn.makeCommitReply(wire.CommitApplied))
-	h.requireReplies(&wire.OutcomeQuery{Txn: txn.id})
-	h.applyProposals()
-	h.requireSent(&wire.OutcomeReply{Txn: txn.id, Outcome: model.OutcomeCommitted})
+	// remoteShard is no participant, so it must abort what it has prepared.
+	h.requireSent(txn.makeCommitReply(wire.CommitApplied), &wire.OutcomeReply{Txn: txn.id, Outcome: model.OutcomeCommitted}, &wire.Decision{Txn: txn.id})
 }
 
 func TestCommitThatIsLostWithItsLeaderFails(t *testing.T) {
@@ -88,10 +87,14 @@ func TestDecisionIsKeptUntilAcknowledged(t *testing.T) {
 	h.requireReplies(request)
 	h.applyProposals()
 	h.requireSent(decision, txn.makeCommitReply(wire.CommitApplied))
-	repeatDecisions := h.replica.table.primary.repeatDecisions
-	repeatDecisions()
+	h.advanceTime(h.replica.cluster.Timers.Coordinator)
 	h.requireSent()
-	for _, change := range []func(){repeatDecisions, h.handOver, h.loseLeader} {
+	resetLink := func() {
+		h.replica.set.HandleLinkReset(peerNode)
+		h.advanceTime(repetitionDelay)
+	}
+	reportLoss := func() { h.deliver(new(wire.LossNotice)) }
+	for _, change := range []func(){resetLink, reportLoss, h.handOver, h.loseLeader} {
 		change()
 		h.requireSent(decision)
 		h.requireReplies(&wire.DecisionQuery{Txn: txn.id, Shard: remoteShard}, decision)
@@ -107,8 +110,9 @@ func TestAbortIsPresumedOnlyWithoutLocks(t *testing.T) {
 	txn := h.lockRow()
 	query := &wire.DecisionQuery{Txn: txn.id, Shard: remoteShard}
 	h.requireReplies(query)
-	runSweeps(h.replica.table, 2*sweepsPerTimeout)
-	h.requireReplies(query)
+	h.applyProposals()
+	h.requireSent()
+	runSweeps(h.replica.table, 2*liveness.SweepsPerTimeout)
 	h.applyProposals()
 	h.requireSent(&wire.Decision{Txn: txn.id, IsCommitted: false})
 	h.requireReplies(h.makeCommitRequest(txn, localShard, "value"), txn.makeCommitReply(wire.CommitLockLost))

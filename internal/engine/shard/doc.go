@@ -4,7 +4,7 @@
 // A Set has the replicas of one event loop. A leading replica has a table, which joins these components.
 // Each calls only those on lower lines, and txnState is the state machine that they all drive.
 //
-//	livenessSweeper                  finds failed coordinators and lost messages
+//	livenessSweeper, txnAuditor      end the transactions of silent coordinators; find lost releases
 //	snapshotCutter, restoreKeeper    opens snapshots, with a holdKeeper; loads the rows of a restore
 //	intentKeeper                     keeps a victim from waiting again in a later epoch
 //	claimKeeper                      restores locks of the previous epoch; changes owners

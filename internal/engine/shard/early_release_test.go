@@ -30,7 +30,7 @@ func TestRowPassesOnBeforeItsCommitsAreApplied(t *testing.T) {
 	h.requireFreeRow("second")
 
 	h.applyProposals()
-	h.requireSent(second.makeCommitReply(wire.CommitApplied))
+	h.requireSent(second.makeCommitReply(wire.CommitApplied), &wire.Decision{Txn: first.id}) // remoteShard is no participant.
 	h.requireFreeRow("second")
 	h.requireNoState()
 }

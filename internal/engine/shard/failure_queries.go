@@ -10,13 +10,15 @@ import (
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
-// deliverFailureQuery accepts a nil r. It is silent until the deadlock may be reported, and while the transaction waits.
+// deliverFailureQuery accepts a nil r. It holds the query until the deadlock may be reported, and while the transaction waits.
 func (s *Set) deliverFailureQuery(r *replica, from model.NodeID, envelope wire.Envelope) error {
 	return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.FailureQuery), func(query *wire.FailureQuery) {
 		shard := model.ShardID(envelope.Route)
 		switch {
 		case len(query.Certificate) == 0 && (r == nil || !r.isServing()):
+			s.deferOrRedirect(r, from, envelope)
 		case r != nil && r.table != nil && r.table.victims.unreported.Get(query.Txn):
+			r.table.txns.held.holdMessage(query.Txn, makeDeferredMessage(from, envelope))
 		case len(query.Certificate) > 0:
 			s.reportCertificate(shard, query)
 		case r.deferUntilLoaded(&r.state.restrictions, query.Txn, deferredMessage{from, envelope}):
@@ -29,6 +31,17 @@ func (s *Set) deliverFailureQuery(r *replica, from model.NodeID, envelope wire.E
 			r.forwardFailureQuery(query)
 		}
 	})
+}
+
+// deferOrRedirect handles a message for a shard that this loop does not serve. r may be nil.
+func (s *Set) deferOrRedirect(r *replica, from model.NodeID, envelope wire.Envelope) {
+	switch {
+	case r != nil && r.tryDeferForLease(from, envelope):
+	case r != nil && r.opening != nil:
+		r.opening.deferMessage(from, envelope)
+	default:
+		s.redirect(from, envelope)
+	}
 }
 
 // excludeEarlierWaits reports whether no wait of the transaction exists or can begin, and otherwise works towards that.
@@ -45,7 +58,10 @@ func (t *table) excludeEarlierWaits(query *wire.FailureQuery, message deferredMe
 	case txn != nil && txn.Wait != nil && query.Generation > 0 && !t.replica.state.restrictions.isReplaced(query.Txn, owner):
 		t.waits.withdrawWhenUnpinned(txn, model.OutcomeLockLost) // It has begun after the release of this owner.
 	}
-	return txn == nil || txn.Wait == nil
+	if isExcluded = txn == nil || txn.Wait == nil; !isExcluded {
+		t.txns.held.holdMessage(query.Txn, makeDeferredMessage(message.from, message.envelope))
+	}
+	return isExcluded
 }
 
 func (s *Set) sendFailureReply(shard model.ShardID, query *wire.FailureQuery, reply wire.FailureReply) {

@@ -165,12 +165,8 @@ func (t *table) restoreImage(image *stored.TableImage) {
 
 func (t *table) restoreTxn(txn *transaction, isFenced bool) {
 	txn.State.isFenced = isFenced
-	switch txn.State.phase {
-	case phaseCertifying:
+	if txn.State.phase == phaseCertifying {
 		t.victims.adoptUnreportedVictim(txn)
-	case phasePrepared:
-		txn.State.sweepCount = 1 // The first sweep asks for the decision, which the previous leader may have received.
-	default:
 	}
 	if body := t.replica.state.prepared.Get(txn.ID); body != nil {
 		prepare := t.env.buffers.decodePrepare(body)

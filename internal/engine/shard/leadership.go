@@ -101,7 +101,8 @@ func (r *replica) openRestoredTable(openIndex uint64, content restoredLocks) {
 	for _, txn := range collectSortedIDs(r.state.decisions.Keys) {
 		r.table.primary.announceDecision(txn)
 	}
-	r.table.sweeper.start()
+	r.set.startSweeps()
+	r.table.auditor.requestAudits(selectAllNodes) // The previous table may have missed releases.
 	r.markDirty()
 }
 

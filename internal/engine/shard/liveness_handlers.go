@@ -1,11 +1,21 @@
 package shard
 
 import (
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 func init() {
-	setTableHandler(func(t *table, message *wire.LivenessPong) { t.sweeper.handlePong(message) })
+	setHandlers[wire.KindLivenessPong] = func(s *Set, _ *replica, _ model.NodeID, envelope wire.Envelope) error {
+		return wire.Handle(&s.buffers.codec, envelope.Payload, new(wire.LivenessPong), s.handlePong)
+	}
+	tableHandlers[wire.KindLossNotice] = func(t *table, from model.NodeID, _ wire.Envelope) error {
+		t.auditor.requestAudits(func(node model.NodeID) bool { return node == from })
+		t.primary.repeatDecisions(func(model.ShardID) bool { return true }) // Their acknowledgments may be among the losses.
+		t.auditor.repeatDecisionQueries(func(model.ShardID) bool { return true })
+		return nil
+	}
 	setTableHandler(func(t *table, message *wire.AbandonNotice) { t.sweeper.handleAbandonNotice(message) })
-	setTableHandler(func(t *table, message *wire.LivenessReply) { t.sweeper.handleReply(message) })
+	setTableHandler(func(t *table, message *wire.EndNotice) { t.auditor.handleEndNotice(message) })
+	setTableHandler(func(t *table, message *wire.LivenessReply) { t.auditor.handleReply(message) })
 }

@@ -7,13 +7,14 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/liveness"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 func TestTransactionBegunAfterHealIsNotExpired(t *testing.T) {
 	lockTable := openTestTable()
 	host, beforePartition := detectorHost{lockTable}, lockRows(lockTable, 1)
-	runSweeps(lockTable, sweepsPerTimeout+2)
+	runSweeps(lockTable, liveness.SweepsPerTimeout+2)
 	require.False(t, host.HoldsLocks(beforePartition), "the silent coordinator was not expired")
 
 	afterHeal := lockRows(lockTable, 1)
@@ -53,7 +54,7 @@ func captureMessage(t *testing.T, lockTable *table, message wire.Message, action
 
 func runSweeps(lockTable *table, sweepCount int) {
 	for range sweepCount {
-		lockTable.sweeper.queryCoordinators()
+		lockTable.replica.set.sweepTables()
 		applyBatch(lockTable)
 	}
 }
@@ -68,20 +69,77 @@ func applyBatch(lockTable *table) {
 	}
 }
 
-func TestSilentCoordinatorIsAskedAboutOneTransaction(t *testing.T) {
+// takeLivenessMessages returns the number of pings since the last call, and the transactions of each query.
+func takeLivenessMessages(t *testing.T, lockTable *table) (pingCount int, queries [][]model.TxnID) {
+	lockTable.env.context.DrainFrames(func(_ model.NodeID, _ wire.Lane, frame []byte) {
+		_, envelopes, err := wire.ParseFrame(frame, nil)
+		require.NoError(t, err)
+		for _, envelope := range envelopes {
+			if query := new(wire.LivenessQuery); envelope.Kind == query.Kind() {
+				require.NoError(t, codec.Unmarshal(envelope.Payload, query))
+				queries = append(queries, query.Txns)
+			} else if envelope.Kind == wire.KindLivenessPing {
+				pingCount++
+			}
+		}
+	})
+	return pingCount, queries
+}
+
+func TestSweepsSendOnePingWhateverTheNumberOfTransactions(t *testing.T) {
+	const txnCount, sweepCount = 100, 3 * liveness.SweepsPerTimeout
+	for _, isAnswering := range []bool{false, true} {
+		lockTable := openTestTable()
+		for range txnCount {
+			beginRemoteTxn(lockTable)
+		}
+		runSweeps(lockTable, 1)
+		for range sweepCount {
+			runSweeps(lockTable, 1)
+			if isAnswering {
+				lockTable.replica.set.handlePong(&wire.LivenessPong{Coordinator: testCoordinator})
+			}
+		}
+		pingCount, queries := takeLivenessMessages(t, lockTable)
+		require.Equal(t, sweepCount, pingCount)
+		require.Empty(t, queries)
+		require.Equal(t, isAnswering, holdsLocks(lockTable.txns.list[0]))
+	}
+}
+
+func TestAuditFollowsEachPossibleLossOfARelease(t *testing.T) {
 	const txnCount = 100
-	lockTable := openTestTable()
-	for range txnCount {
-		beginRemoteTxn(lockTable)
+	for name, reportLoss := range map[string]func(*Set){
+		"link reset": func(s *Set) { s.HandleLinkReset(peerNode) },
+		"restart":    func(s *Set) { s.handlePong(&wire.LivenessPong{Coordinator: testCoordinator, IsFromSuccessor: true}) },
+		"dropped queue": func(s *Set) {
+			require.NoError(t, s.Deliver(peerNode, wire.Envelope{Kind: wire.KindLossNotice}))
+		},
+	} {
+		h := newProtocolHarness(t)
+		lockTable := h.replica.table
+		for range txnCount {
+			beginRemoteTxn(lockTable)
+		}
+		reportLoss(h.replica.set)
+		runSweeps(lockTable, 3)
+		_, queries := takeLivenessMessages(t, lockTable)
+		require.Len(t, queries, 1, name)
+		require.Len(t, queries[0], txnCount, name)
+		h.deliver(&wire.LivenessReply{Coordinator: testCoordinator, Ended: queries[0]})
+		h.applyProposals()
+		require.Empty(t, lockTable.txns.list, name)
 	}
-	runSweeps(lockTable, sweepsPerTimeout+2)
-	for _, expectedCount := range []int{1, txnCount - 1} {
-		var query wire.LivenessQuery
-		captureMessage(t, lockTable, &query, lockTable.sweeper.queryCoordinators)
-		require.Len(t, query.Txns, expectedCount)
-		lockTable.sweeper.handleReply(&wire.LivenessReply{Coordinator: testCoordinator, Ended: query.Txns})
-	}
-	require.Empty(t, lockTable.txns.list)
+}
+
+func TestEndNoticeCausesAnAuditOfOneTransaction(t *testing.T) {
+	h := newProtocolHarness(t)
+	beginRemoteTxn(h.replica.table)
+	ended := beginRemoteTxn(h.replica.table).Wait.Txn
+	h.deliver(&wire.EndNotice{Txn: ended, Coordinator: testCoordinator})
+	runSweeps(h.replica.table, 3)
+	_, queries := takeLivenessMessages(t, h.replica.table)
+	require.Equal(t, [][]model.TxnID{{ended}}, queries)
 }
 
 func TestExpiredTransactionIsRememberedRegardlessOfItsAge(t *testing.T) {
@@ -89,14 +147,14 @@ func TestExpiredTransactionIsRememberedRegardlessOfItsAge(t *testing.T) {
 		lockTable := openTestTable()
 		request := beginRemoteTxn(lockTable)
 		for range answeredSweeps {
-			lockTable.sweeper.queryCoordinators()
-			lockTable.sweeper.handleReply(&wire.LivenessReply{Coordinator: testCoordinator})
+			runSweeps(lockTable, 1)
+			lockTable.replica.set.handlePong(&wire.LivenessPong{Coordinator: testCoordinator})
 		}
-		runSweeps(lockTable, expiredRetentionSweeps-sweepsPerTimeout)
+		runSweeps(lockTable, expiredRetentionSweeps-liveness.SweepsPerTimeout)
 		var reply wire.LockReply
 		captureMessage(t, lockTable, &reply, func() { lockTable.acquirer.handleRequest(request) })
 		require.Equal(t, model.OutcomeLockLost, reply.Failure, "answeredSweeps is %d", answeredSweeps)
-		runSweeps(lockTable, 2*sweepsPerTimeout)
+		runSweeps(lockTable, 2*liveness.SweepsPerTimeout)
 		require.Empty(t, lockTable.txns.list)
 	}
 }

@@ -107,6 +107,9 @@ func (r *replica) deliverDeferred(messages []deferredMessage) {
 		if err := r.set.Deliver(message.from, message.envelope); err != nil {
 			r.context.Logger.Warn("dropped a malformed message", "shard", r.id, "peer", message.from, "error", err)
 		}
+		if message.envelope.Kind == wire.KindLockRequest && r.table != nil { // A link reset since its arrival has not found the transaction.
+			r.table.auditor.suspects = append(r.table.auditor.suspects, decodeRequester(&r.buffers.codec, message.envelope))
+		}
 	}
 }
 
@@ -142,13 +145,16 @@ func (r *replica) deferBehindClaim(txn model.TxnID, message deferredMessage) (is
 	return isDeferred
 }
 
-// passClaim drops a claim for another epoch, or of an ID from the future. Coordinators repeat claims until they are answered.
+// passClaim answers a claim for another epoch with the current one, for which its sender claims again. It drops that of an ID from the future.
 func (r *replica) passClaim(claim *wire.Claim) {
 	switch restrictions := &r.state.restrictions; {
-	case r.opening == nil && (!r.isServing() || r.table.epoch != claim.Epoch):
+	case r.opening == nil && !r.isServing():
+		r.deliverDeferred([]deferredMessage{makeOwnMessage(r.context, r.id, claim)})
+	case r.opening == nil && r.table.epoch != claim.Epoch:
+		r.context.SendToCoordinator(claim.Owner.GetCoordinator(claim.Txn), new(r.set.getLeaderInfo(r.id)))
 	case claim.Txn.Sequence > uint64(r.context.NextTimestamp())+uint64(wire.MaxIDLead):
 	case !restrictions.isLoaded(claim.Txn):
-		restrictions.loadRestriction(claim.Txn, func() { r.passClaim(claim) })
+		r.loadForRequest(restrictions, claim.Txn, claim, func() { r.passClaim(claim) })
 	case r.opening != nil:
 		r.opening.claims = append(r.opening.claims, claim)
 	default:

@@ -27,6 +27,7 @@ const (
 type reclaimPeriod struct {
 	env   *environment
 	locks *lockTable
+	held  *heldRequests
 
 	previous endedEpoch
 	// failureTime is a Timestamp at which the previous leader probably still served.
@@ -61,6 +62,7 @@ func (p *reclaimPeriod) start(previous endedEpoch) {
 	context.Schedule(reservationDuration, func() {
 		p.endReservations(func(*reservation) bool { return true })
 		p.reservations = nil
+		p.held.retryAllRequests() // See isClaimExpected.
 	})
 	context.Schedule(reclaimDuration, p.refuseClaims)
 }

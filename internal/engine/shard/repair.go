@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -22,8 +23,14 @@ func (s *Set) HasProbeTarget(envelope wire.Envelope) bool {
 func (s *Set) HandleLinkReset(peer model.NodeID) {
 	for t := range s.listTables {
 		t.detector.Repair()
+		t.auditor.requestAudits(func(node model.NodeID) bool { return node == peer })
 		if slices.Contains(t.replica.group.GetReplicaNodes(), peer) {
 			t.intents.clearWitnesses()
+		}
+	}
+	for shard := range model.ShardID(len(s.replicas)) {
+		if s.options.Router.GetLeader(shard) == peer {
+			s.scheduleRepetition(shard)
 		}
 	}
 	s.options.Router.ScheduleResetNotice(func() {
@@ -33,9 +40,30 @@ func (s *Set) HandleLinkReset(peer model.NodeID) {
 	})
 }
 
-// HandleRouteReady repeats the probes that shard may have missed.
+// HandleRouteReady repeats what shard may have missed.
 func (s *Set) HandleRouteReady(shard model.ShardID) {
 	for t := range s.listTables {
 		t.detector.RepairShard(shard)
 	}
+	s.scheduleRepetition(shard)
+}
+
+// repetitionDelay lets the routes that one fault has changed share a pass over the decisions.
+const repetitionDelay = 5 * time.Millisecond
+
+// scheduleRepetition has all tables repeat their unanswered decisions and decision queries to shard.
+func (s *Set) scheduleRepetition(shard model.ShardID) {
+	if s.staleShards == nil {
+		s.staleShards = map[model.ShardID]bool{}
+		s.options.Context.Schedule(repetitionDelay, func() {
+			staleShards := s.staleShards
+			s.staleShards = nil
+			isStale := func(shard model.ShardID) bool { return staleShards[shard] }
+			for t := range s.listTables {
+				t.primary.repeatDecisions(isStale)
+				t.auditor.repeatDecisionQueries(isStale)
+			}
+		})
+	}
+	s.staleShards[shard] = true
 }

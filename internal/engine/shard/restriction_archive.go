@@ -104,13 +104,7 @@ func (s *restrictionSet) keepLoaded(id model.TxnID) {
 	s.setRestriction(id, entry)
 }
 
-// loadRestriction requires !isLoaded(id). It calls done once isLoaded(id) holds, in the order of its calls.
-// It does not call done if the read fails or the state is replaced, so the message that caused it must be one that is repeated.
-func (s *restrictionSet) loadRestriction(id model.TxnID, done func()) {
-	s.startLoad(id, loadCallback{onSuccess: done})
-}
-
-// startLoad is loadRestriction with a callback for a failed read.
+// startLoad requires !isLoaded(id). It runs the callbacks of id in the order of its calls, and none if the state is replaced.
 func (s *restrictionSet) startLoad(id model.TxnID, callback loadCallback) {
 	a := &s.archive
 	if load := a.loads[id]; load != nil {

@@ -213,7 +213,7 @@ func TestRestrictionThatChangesDuringItsLoadStaysInMemory(t *testing.T) {
 	h.addDroppableRevocations()
 	h.archiveRestrictions()
 	set.archive.rows = rows
-	set.loadRestriction(id, func() {})
+	set.startLoad(id, loadCallback{onSuccess: func() {}})
 	set.add(id, restriction{isRevoked: true})
 	h.archiveRestrictions()
 	rows.finishScans()

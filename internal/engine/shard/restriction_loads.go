@@ -16,6 +16,13 @@ func (r *replica) deferUntilLoaded(set *restrictionSet, txn model.TxnID, message
 	return true
 }
 
+// loadForRequest requires !set.isLoaded(txn), and calls done once that holds. After a failed read, it delivers request again instead.
+func (r *replica) loadForRequest(set *restrictionSet, txn model.TxnID, request wire.Message, done func()) {
+	set.startLoad(txn, loadCallback{onSuccess: done, onFailure: func() {
+		r.context.Schedule(r.cluster.Timers.Election, func() { r.deliverDeferred([]deferredMessage{makeOwnMessage(r.context, r.id, request)}) })
+	}})
+}
+
 // deferIfAbsent loads the restrictions of a transaction that t lacks.
 func (t *table) deferIfAbsent(txn model.TxnID, message deferredMessage) (isDeferred bool) {
 	restrictions := &t.replica.state.restrictions

@@ -24,7 +24,7 @@ func (s *Set) redirect(from model.NodeID, envelope wire.Envelope) {
 }
 
 func (s *Set) getLeaderInfo(shard model.ShardID) wire.LeaderInfo {
-	info := wire.LeaderInfo{Shard: shard, ClusterHistory: s.options.Context.ClusterHistory}
+	info := wire.LeaderInfo{Shard: shard, ClusterHistory: s.options.Context.ClusterHistory, Time: s.options.Context.NextTimestamp()}
 	r := s.replicas[shard]
 	if r == nil {
 		info.Leader = s.options.Router.GetLeader(shard)

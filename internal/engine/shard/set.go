@@ -7,8 +7,10 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/prefetch"
+	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/engine/liveness"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/engine/routing"
@@ -39,9 +41,13 @@ type Set struct {
 	lastShard model.ShardID
 	// nextWitnessCheck is the earliest time at which an intent makes the tables check their lists of witnesses.
 	nextWitnessCheck time.Duration
+	sweepTimer       *timers.Timer
+	// staleShards may have missed a decision, or a query for one. See scheduleRepetition.
+	staleShards map[model.ShardID]bool
 
 	// The replicas share the remaining fields.
 	stats         Stats
+	coordinators  *liveness.Monitor
 	largeReleases releaseQueue
 	scheduler     *deadlock.Scheduler
 	creditQueue   *credit.Queue
@@ -58,6 +64,7 @@ func NewSet(options Options) *Set {
 		recorders:     map[model.ShardID]*recorder{},
 		workingSets:   make([][]prefetch.Region, options.Cluster.ShardCount),
 		largeReleases: releaseQueue{context: options.Context},
+		coordinators:  liveness.NewMonitor(options.Context),
 		creditQueue:   credit.NewQueue(options.Context),
 		scheduler:     deadlock.NewScheduler(func(delay time.Duration, callback func()) { options.Context.Schedule(delay, callback) }),
 	}

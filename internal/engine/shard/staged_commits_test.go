@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -47,7 +48,7 @@ func TestStagedCommitsAreProposedInOrder(t *testing.T) {
 	h.requireReplies(h.makeCommitRequest(first, localShard, "first"))
 	h.applyProposals()
 	h.requireSent(first.makeCommitReply(wire.CommitApplied), second.makeCommitReply(wire.CommitApplied),
-		reader.makeCommitReply(wire.CommitVotedYes))
+		reader.makeCommitReply(wire.CommitVotedYes), &wire.Decision{Txn: first.id}, &wire.OutcomeReply{Txn: first.id, Outcome: model.OutcomeCommitted})
 	h.requireFreeRow("second")
 	h.requireNoState()
 }

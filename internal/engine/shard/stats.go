@@ -107,10 +107,10 @@ func (s *Set) CountTransactionEntries() (count int) {
 		count += r.state.prepared.Len() + r.state.decisions.Len() + len(r.state.fences)
 		if t := r.getRecordedTable(); t != nil {
 			count += len(t.txns.list) + t.victims.fences.Len() + len(t.victims.onApplied) +
-				t.primary.unacknowledged.Len() + t.participant.unappliedCommits.Len() + len(t.sweeper.silentSweeps) +
+				t.primary.unacknowledged.Len() + t.participant.unappliedCommits.Len() + len(t.txns.held.byTxn) + t.txns.owners.Len() +
 				len(t.commits.writes) + len(t.votes.waiters) + len(t.replier.durableReads) +
 				t.stager.getEntryCount() + t.locks.GetLockCount() + t.detector.GetEntryCount()
 		}
 	}
-	return count
+	return count + s.coordinators.GetEntryCount()
 }

@@ -38,6 +38,7 @@ type table struct {
 	participant *commitParticipant
 	victims     *victimKeeper
 	sweeper     *livenessSweeper
+	auditor     *txnAuditor
 	restrictor  *restrictor
 	claims      *claimKeeper
 	intents     *intentKeeper

@@ -9,6 +9,7 @@ const leasePollInterval = 10 * time.Millisecond
 
 // flush grants the locks that have become free and proposes buffered commands.
 func (t *table) flush() {
+	t.deliverReadyRequests()
 	t.continueStagedCommits()
 	if len(t.claims.blocked.txns) > 0 && t.snapshots.holds.blockingHold == nil && t.replica.isServing() {
 		t.retryBlockedClaims()

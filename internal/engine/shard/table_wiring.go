@@ -19,7 +19,7 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 	t.proposer = &proposer{env: env, group: r.group}
 	t.lease = &leaseExtender{env: env, group: r.group, state: &r.state, proposer: t.proposer, proposed: r.state.leaseExtension}
 	t.restrictor = &restrictor{set: &r.state.restrictions, proposer: t.proposer}
-	reclaims := &reclaimPeriod{env: env, locks: locks}
+	reclaims := &reclaimPeriod{env: env, locks: locks, held: &txns.held}
 	t.commits = newCommitSequence(&r.state)
 	t.votes = &readVoter{env: env, epoch: epoch, state: &r.state, commits: t.commits, proposer: t.proposer, generations: map[model.TxnID]uint8{}}
 	t.stager = &commitStager{env: env, txns: txns}
@@ -61,11 +61,9 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 	t.acquirer.hasAborted = func(id model.TxnID) bool {
 		return t.victims.unreported.Get(id) || r.state.restrictions.byTxn.Get(id).abortedAt != 0
 	}
-	t.sweeper = &livenessSweeper{
-		env: env, txns: txns, releaser: t.releaser, primary: t.primary, participant: t.participant, isServing: r.isServing,
-		abortRequestTimes: map[uint32]time.Duration{},
-	}
-	t.primary.requestAbort = t.sweeper.requestAbort
+	t.sweeper = &livenessSweeper{env: env, txns: txns, releaser: t.releaser, participant: t.participant, coordinators: set.coordinators}
+	t.auditor = &txnAuditor{env: env, txns: txns, releaser: t.releaser, participant: t.participant, abortRequestTimes: map[uint32]time.Duration{}}
+	t.primary.requestAbort, txns.held.markDirty = t.auditor.requestAbort, r.markDirty
 	t.intents = &intentKeeper{
 		env: env, state: &r.state, restrictor: t.restrictor, group: r.group,
 		pending: map[model.TxnID]*pendingIntent{},
@@ -73,6 +71,7 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 	t.claims = &claimKeeper{
 		env: env, txns: txns, detector: t.detector, waits: t.waits, period: reclaims, restrictor: t.restrictor, sendReply: r.sendClaimReply,
 		votes: t.votes, releaser: t.releaser, refusals: &r.state.refusals, findCommit: r.findCommit, digests: &r.state.callDigests, tokens: tokens,
+		auditor: t.auditor, loadForRequest: r.loadForRequest,
 	}
 	t.snapshots = &snapshotCutter{
 		env: env, proposer: t.proposer, reclaims: reclaims, restores: t.restores, views: &r.views, flushTable: t.flush, restrictor: t.restrictor,

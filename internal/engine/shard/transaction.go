@@ -55,12 +55,16 @@ type txnState struct {
 	isOwnerUnconfirmed bool
 	// hasVotedForPrimary is set from a read-only vote for primary until the revocation that then ends the locks.
 	hasVotedForPrimary bool
+	// hasDecisionQuery means that primary has been asked for its decision, and will answer.
+	hasDecisionQuery bool
+	// hasAbortTimer is set for an election timeout by txnAuditor.requestAbort.
+	hasAbortTimer bool
 	// excludedGeneration is that of the last owner during whose resume a snapshot has excluded the transaction, or 0.
 	excludedGeneration uint8
 	// primary decides the commit. It is valid if isBoundToPrimary.
 	primary model.ShardID
-	// sweepCount is the number of liveness sweeps that have seen the transaction, as limited by countSweep.
-	sweepCount uint16
+	// arrivalSweep is the txnRegistry.sweepNumber at which it got its owner.
+	arrivalSweep uint32
 	// listIndex is the index in txnRegistry.list, or -1 after the removal.
 	listIndex int32
 	// waiting is set exactly in phaseWaiting.
@@ -143,6 +147,10 @@ type txnRegistry struct {
 	list       []*transaction // the same transactions, in a deterministic order
 	lastToken  uint64
 	watermarks watermarks
+	// owners has a record for the coordinator of each transaction. A sweep deletes the others.
+	owners      flatmap.Map[uint32, *ownerRecord]
+	sweepNumber uint32
+	held        heldRequests
 }
 
 // find returns nil if the table has no such transaction.
@@ -176,12 +184,14 @@ func (r *txnRegistry) add(id model.TxnID, state txnState) *transaction {
 	txn := &transaction{ID: id, State: state}
 	txn.State.listIndex = int32(len(r.list))
 	r.byID.Set(id, txn)
+	r.setOwner(txn, state.owner)
 	r.list = append(r.list, txn)
 	return txn
 }
 
 // removeIfDone only ever moves other transactions to lower indexes, which LockLister relies on.
 func (r *txnRegistry) removeIfDone(txn *transaction) {
+	r.held.retryRequests(txn.ID)
 	if state := &txn.State; state.isRemovable() && state.listIndex >= 0 {
 		lastIndex := len(r.list) - 1
 		last := r.list[lastIndex]
@@ -189,6 +199,7 @@ func (r *txnRegistry) removeIfDone(txn *transaction) {
 		r.list[lastIndex], state.listIndex = nil, -1
 		r.list = r.list[:lastIndex]
 		r.byID.Delete(txn.ID)
+		r.removeFromOwner(txn)
 	}
 }
 

@@ -114,6 +114,7 @@ func (k *victimKeeper) reportWhenDurable(victim *transaction, decidedAt model.Ti
 		pendingWrites--
 		if pendingWrites == 0 {
 			k.unreported.Delete(victim.ID)
+			k.txns.held.retryRequests(victim.ID)
 			k.replier.failRequest(victim, model.OutcomeDeadlock)
 			k.env.markDirty()
 		}

@@ -147,6 +147,7 @@ func (m *waitManager) reportGrant(grant *lockRequest) {
 // stopTracking ends the timeout and the detection of a wait that has left its queue.
 func (m *waitManager) stopTracking(txn *transaction) {
 	txn.State.waiting.timer.Stop()
+	m.txns.held.retryRequests(txn.ID)
 	txn.State.request.rankFloor = m.detector.RemoveWait(txn.ID)
 }
 
@@ -216,7 +217,7 @@ func (m *waitManager) dropReplacedWait(txn *transaction) {
 // probeOwner repeats the probes of the contended locks of txn, which its owner may not have received.
 func (m *waitManager) probeOwner(txn *transaction) {
 	if slices.ContainsFunc(txn.Grants, (*lockRequest).HasWaiters) {
-		m.detector.Repair()
+		m.detector.RepairHolder(txn.ID)
 	}
 }
 

@@ -141,12 +141,10 @@ func (m *DecisionAck) Code(c *codec.Codec) {
 	codec.Int(c, &m.Shard)
 }
 
-// DecisionQuery asks the primary for a Decision on behalf of Shard.
+// DecisionQuery asks the primary for a Decision on behalf of Shard. The primary answers once it has one.
 type DecisionQuery struct {
 	Txn   model.TxnID
 	Shard model.ShardID
-	// HasCoordinator means that the coordinator still runs Txn, so that only a commit is reported.
-	HasCoordinator bool
 }
 
 // Kind implements Message.
@@ -156,7 +154,6 @@ func (*DecisionQuery) Kind() Kind { return KindDecisionQuery }
 func (m *DecisionQuery) Code(c *codec.Codec) {
 	m.Txn.Code(c)
 	codec.Int(c, &m.Shard)
-	codec.Bool(c, &m.HasCoordinator)
 }
 
 // OutcomeQuery asks a shard whether it committed a transaction as its primary. The shard

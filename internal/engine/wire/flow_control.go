@@ -38,9 +38,16 @@ func (*Fragment) Kind() Kind { return KindFragment }
 
 // Code implements codec.Value.
 func (m *Fragment) Code(c *codec.Codec) {
+	isReplication := m.MessageKind >= FirstReplicationKind
+	codec.Bool(c, &isReplication) // See Envelope.IsReplication.
 	codec.Fixed64(c, &m.MessageID)
 	codec.Int(c, &m.MessageKind)
 	codec.Int(c, &m.MessageBytes)
 	codec.Int(c, &m.Offset)
 	codec.Bytes(c, &m.Data)
+}
+
+// IsReplication reports whether package replication defines the message, or that of which it is a Fragment.
+func (e Envelope) IsReplication() bool {
+	return e.Kind >= FirstReplicationKind || e.Kind == KindFragment && len(e.Payload) > 0 && e.Payload[0] != 0
 }

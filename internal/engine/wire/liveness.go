@@ -10,6 +10,8 @@ const (
 	KindLivenessReply = firstShardKind + livenessKinds + iota
 	KindLivenessPong
 	KindAbandonNotice
+	KindEndNotice
+	KindLossNotice
 )
 
 // Kinds of the messages of liveness checks to coordinators.
@@ -22,11 +24,13 @@ func init() {
 	registerMessage[LivenessReply]()
 	registerMessage[LivenessPong]()
 	registerMessage[AbandonNotice]()
+	registerMessage[EndNotice]()
+	registerMessage[LossNotice]()
 	registerMessage[LivenessQuery]()
 	registerMessage[LivenessPing]()
 }
 
-// LivenessQuery asks Coordinator about transactions that have been on Shard for a while.
+// LivenessQuery asks Coordinator which of Txns it has ended. It uses LaneMain, because its reply must not overtake their releases.
 type LivenessQuery struct {
 	Coordinator uint32
 	Shard       model.ShardID
@@ -69,11 +73,12 @@ func (m *LivenessReply) Code(c *codec.Codec) {
 	codec.Bool(c, &m.MayBeResumed)
 }
 
-// LivenessPing asks on LaneControl whether Coordinator runs, after a LivenessQuery was not answered in time.
-// The query itself stays on LaneMain: its reply must not overtake the releases of the transactions that it calls ended.
+// LivenessPing asks whether Coordinator runs, on behalf of all tables of the event loop that hosts Shard.
 type LivenessPing struct {
 	Coordinator uint32
 	Shard       model.ShardID
+	// IsLate means that the previous ping is unanswered. A backlog on LaneMain must not expire a coordinator that runs.
+	IsLate bool
 }
 
 // Kind implements Message.
@@ -83,16 +88,32 @@ func (*LivenessPing) Kind() Kind { return KindLivenessPing }
 func (m *LivenessPing) Code(c *codec.Codec) {
 	codec.Int(c, &m.Coordinator)
 	codec.Int(c, &m.Shard)
+	codec.Bool(c, &m.IsLate)
 }
 
-// LivenessPong answers a LivenessPing. Only the incarnation that the ping names sends it.
-type LivenessPong struct{ Coordinator uint32 }
+// GetLane returns the Lane of the ping and of its reply.
+func (m *LivenessPing) GetLane() Lane {
+	if m.IsLate {
+		return LaneControl
+	}
+	return LaneMain
+}
+
+// LivenessPong answers a LivenessPing.
+type LivenessPong struct {
+	Coordinator uint32
+	// IsFromSuccessor is set if the sender is another incarnation than Coordinator.
+	IsFromSuccessor bool
+}
 
 // Kind implements Message.
 func (*LivenessPong) Kind() Kind { return KindLivenessPong }
 
 // Code implements codec.Value.
-func (m *LivenessPong) Code(c *codec.Codec) { codec.Int(c, &m.Coordinator) }
+func (m *LivenessPong) Code(c *codec.Codec) {
+	codec.Int(c, &m.Coordinator)
+	codec.Bool(c, &m.IsFromSuccessor)
+}
 
 // AbandonNotice says that the client of Txn has left its coordinator, and will not resume it.
 // It has no reply: if it is lost, the locks end with the coordinator's expiry.
@@ -103,3 +124,27 @@ func (*AbandonNotice) Kind() Kind { return KindAbandonNotice }
 
 // Code implements codec.Value.
 func (m *AbandonNotice) Code(c *codec.Codec) { m.Txn.Code(c) }
+
+// EndNotice says that Coordinator has ended Txn, and may have sent this shard no release. A shard that has Txn follows it with a LivenessQuery.
+type EndNotice struct {
+	Txn         model.TxnID
+	Coordinator uint32
+}
+
+// Kind implements Message.
+func (*EndNotice) Kind() Kind { return KindEndNotice }
+
+// Code implements codec.Value.
+func (m *EndNotice) Code(c *codec.Codec) {
+	m.Txn.Code(c)
+	codec.Int(c, &m.Coordinator)
+}
+
+// LossNotice says that its sender has dropped messages to this shard while it had no route.
+type LossNotice struct{}
+
+// Kind implements Message.
+func (*LossNotice) Kind() Kind { return KindLossNotice }
+
+// Code implements codec.Value.
+func (*LossNotice) Code(*codec.Codec) {}

@@ -60,6 +60,8 @@ type LeaderInfo struct {
 	Dimension       uint8
 	// ClusterHistory is that of the sender, or 0 if it is unknown. The other fields are meaningless in another history.
 	ClusterHistory uint64
+	// Time orders the views of one sender, which use several lanes.
+	Time model.Timestamp
 }
 
 // Kind implements Message.
@@ -78,6 +80,7 @@ func (m *LeaderInfo) Code(c *codec.Codec) {
 	codec.Bool(c, &m.NeedsForwarding)
 	codec.Int(c, &m.Dimension)
 	codec.Fixed64(c, &m.ClusterHistory)
+	codec.Fixed64(c, &m.Time)
 }
 
 // Redirect returns a message to its sender unprocessed, because this node does not serve the shard.

@@ -16,7 +16,7 @@ var deterministicPackages = []string{
 	"./deadlock", "./deadlock/internal/acyclic",
 	"./internal/base/codec", "./internal/engine/coordinator", "./internal/engine", "./internal/engine/locktable",
 	"./internal/engine/admission", "./internal/engine/backbone", "./internal/engine/codel", "./internal/engine/credit", "./internal/engine/snapshot",
-	"./internal/engine/loop", "./internal/base/model", "./internal/engine/replication", "./internal/engine/routing", "./internal/engine/shard",
+	"./internal/engine/loop", "./internal/base/model", "./internal/engine/replication", "./internal/engine/liveness", "./internal/engine/routing", "./internal/engine/shard",
 	"./internal/engine/health", "./internal/engine/balancer", "./internal/engine/shard/stored", "./internal/storage", "./internal/storage/diskshare",
 	"./internal/base/begincredit", "./internal/base/timers", "./internal/engine/wire", "./internal/engine/replication/raftnode",
 }

@@ -138,7 +138,7 @@ func (t *loadTraffic) startCycle() {
 	for index, row := range rows {
 		member := t.members.newTransaction(row, rows[(index+1)%len(rows)])
 		member.onEnd = countFirstReply
-		member.onFirstGrant = func() {
+		member.barrierIndex, member.onBarrier = 1, func() {
 			holders, member.onEnd = append(holders, member), nil
 			countFirstReply()
 		}

@@ -79,8 +79,9 @@ type loadTransaction struct {
 	accesses    []rowAccess
 	lockedCount int
 	callTime    time.Duration // of the last lock call after the first
-	// onFirstGrant, if set, must call sendNextCall.
-	onFirstGrant func()
+	// onBarrier runs once barrierIndex rows are locked, unless that is 0, and must cause a call of sendNextCall.
+	barrierIndex int
+	onBarrier    func()
 	onEnd        func()
 }
 
@@ -123,8 +124,8 @@ func (t *loadTransaction) sendNextCall() {
 		if access.version = received.version; access.version < minVersion {
 			t.reportViolation(verify.P5, "%s read version %d of key %q after version %d had committed", t.id, access.version, access.key, minVersion)
 		}
-		if t.lockedCount++; t.lockedCount == 1 && t.onFirstGrant != nil {
-			t.onFirstGrant()
+		if t.lockedCount++; t.lockedCount == t.barrierIndex {
+			t.onBarrier()
 		} else {
 			t.sendNextCall()
 		}

@@ -187,8 +187,7 @@ func TestExpiryThatAPinDeferredSparesACommit(t *testing.T) {
 		s.waitUntil("the holder's grant", holder.isGranted)
 
 		// The sweep after four unanswered ones expires the holder, which the late request has pinned by then.
-		replies := s.withholdMessages(coordinatorNode, 1, "LivenessReply")
-		defer s.withholdMessages(coordinatorNode, 1, "LivenessPong").removeInterceptor()
+		replies := s.withholdMessages(coordinatorNode, 1, "LivenessPong")
 		defer s.faults.trackFault("scripted", []*node{s.getNode(1), s.getNode(coordinatorNode)}, replies.deliverMessages)()
 		s.runUntil(2*s.cluster.Timers.Coordinator, func() bool { return len(replies.messages) == 4 })
 		s.runFor(s.cluster.Timers.Coordinator/4 - settleTime)

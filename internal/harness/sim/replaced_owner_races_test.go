@@ -15,7 +15,7 @@ import (
 // beginHalfResumed returns a transaction whose first owner has learned of its successor from shard 0. The claim to shard 1 is withheld.
 func (s *script) beginHalfResumed() (a *attempt, claims *interceptor) {
 	a = s.beginHolding(0, exclusive, "{0}a", "{1}b")
-	s.runFor(s.cluster.Timers.Coordinator / 2) // From now on, each liveness sweep asks about it.
+	s.runFor(s.cluster.Timers.Coordinator / 2) // From now on, each liveness sweep pings its coordinator.
 	requests, claims := s.withholdMessages(coordinatorNode, 1, "LockRequest"), s.withholdMessages(resumeNode, 2, claimText)
 	a.lockAndCommit("{0}c")
 	requests.waitForMessages(1)
@@ -23,6 +23,7 @@ func (s *script) beginHalfResumed() (a *attempt, claims *interceptor) {
 	a.resumeOn(s.getNode(resumeNode))
 	s.runFor(settleTime)
 	queries := s.withholdMessages(2, coordinatorNode, "LivenessQuery")
+	s.network.reportReset(s.getNode(2), s.getNode(coordinatorNode)) // It causes an audit.
 	queries.waitForMessages(1)
 	requests.deliverMessages()
 	s.waitUntil("the end of the first owner", func() bool { return previous.loop.engine.Coordinator().GetOpenCount() == 0 })

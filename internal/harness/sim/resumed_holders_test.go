@@ -104,7 +104,7 @@ func (s *script) openBesideContinuousResumes(holder *attempt) (status wire.CallS
 		holder.resumeOn(s.getNode(model.NodeID(5 + index%2)))
 		s.runFor(resumeInterval)
 	}
-	claims.removeInterceptor()
+	claims.deliverMessages()
 	return status
 }
 
