@@ -38,6 +38,9 @@ func newDeadlocksListCommand() *cobra.Command {
 			*limit = defaultDeadlockLimit
 		}
 		search := startSearch(command, client)
+		if mismatch := client.GetConfigMismatch(); mismatch != nil {
+			return mismatch
+		}
 		deadlocks := limitDeadlocks(search.ListDeadlocks(command.Context(), *filter), *limit, command.ErrOrStderr())
 		return errors.Join(writeDeadlocks(command.OutOrStdout(), deadlocks), search.Err())
 	})
