@@ -187,7 +187,7 @@ func (w metricWriter) writeNodeMetrics(status *NodeStatus) {
 }
 
 func (w metricWriter) writeSchedulerMetrics(stats *diskio.SchedulerStats) {
-	w.writeFlag("disk_bottleneck", "1 while the disk is so often saturated that the node compresses more, if it has CPU time to spare.", stats.IsBottleneck)
+	w.writeFlag("disk_bottleneck", "1 while the disk is so often saturated that the node compresses more.", stats.IsBottleneck)
 	for work, byteCount := range map[string]uint64{
 		"raft_log": stats.LogBytes, "other": stats.OtherBytes,
 		"checkpoint": stats.BackgroundBytes[diskshare.Checkpoint], "compaction": stats.BackgroundBytes[diskshare.Compaction],

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
-	"github.com/edgechase/edgechase/internal/base/cputime"
 	"github.com/edgechase/edgechase/internal/base/interruptible"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication"
@@ -76,7 +75,6 @@ func runServer(ctx context.Context, options *Options, directory *dataDirectory) 
 		return err
 	}
 	watcher := configWatcher{path: options.ConfigPath, logger: options.Logger, cluster: options.Cluster}
-	var cpuShortage cpuShortageMeter
 	ticker := time.NewTicker(configPollInterval)
 	defer ticker.Stop()
 	for {
@@ -89,9 +87,6 @@ func runServer(ctx context.Context, options *Options, directory *dataDirectory) 
 		case <-options.Reload:
 		case <-ticker.C:
 			adjustGCPercent(s.rows.GetCacheBytes())
-			if times, err := cputime.Read(); err == nil {
-				s.options.scheduler.SetCPUShortage(cpuShortage.addSample(times, time.Now(), hostCoreCount))
-			}
 			s.reloadCertificate()
 			isReloadForced = false
 		}

@@ -46,16 +46,13 @@ var getZstandardDecoder = sync.OnceValue(func() *zstd.Decoder {
 	return decoder
 })
 
-// Compressor is safe for concurrent use. The zero value is ready.
-type Compressor struct{}
-
 // ComputeBufferBytes returns the free capacity with which AppendFrame needs no larger buffer for contentBytes.
 func ComputeBufferBytes(contentBytes int) int {
 	return 1 + max(minlz.MaxEncodedLen(contentBytes), s2.MaxEncodedLen(contentBytes))
 }
 
 // AppendFrame appends the frame of content, which is at most one byte longer than content.
-func (c *Compressor) AppendFrame(buffer, content []byte, codec Codec) []byte {
+func AppendFrame(buffer, content []byte, codec Codec) []byte {
 	buffer = slices.Grow(buffer, ComputeBufferBytes(len(content)))
 	format, block := formatMinLZ, buffer[len(buffer)+1:cap(buffer)]
 	switch {

@@ -14,18 +14,17 @@ import (
 func TestFramesRoundTripAndNeverGrowByMoreThanAByte(t *testing.T) {
 	random := make([]byte, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
-	var compressor Compressor
 	repetitive := bytes.Repeat(random[:100], 10_000)
 	for _, codec := range []Codec{None, Fast, Strong} {
 		for _, content := range [][]byte{{}, {1}, random[:300], random, repetitive, bytes.Repeat(repetitive, 9)} {
-			frame := compressor.AppendFrame([]byte("prefix"), content, codec)
+			frame := AppendFrame([]byte("prefix"), content, codec)
 			require.Equal(t, "prefix", string(frame[:6]))
 			require.LessOrEqual(t, len(frame[6:]), len(content)+1)
 			decoded, err := DecodeFrame(make([]byte, 500), frame[6:])
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(content, decoded), "codec %d, %d bytes", codec, len(content))
 		}
-		require.Equal(t, codec != None, len(compressor.AppendFrame(nil, repetitive, codec)) < len(repetitive)/100)
+		require.Equal(t, codec != None, len(AppendFrame(nil, repetitive, codec)) < len(repetitive)/100)
 	}
 }
 
@@ -56,7 +55,6 @@ func TestStoredEntropyCodedFrameDecodes(t *testing.T) {
 // The entropy coder has separate code for each shape of its histogram, and for each remainder of its vector length.
 func TestRandomMixturesOfLiteralsAndMatchesRoundTrip(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	var compressor Compressor
 	var content, frame, decoded []byte
 	for round := range 1000 {
 		size, symbolCount, skew, matchShare := random.IntN(1<<random.IntN(19)), 1+random.IntN(256), 1+random.Float64()*8, random.Float64()/8
@@ -67,7 +65,7 @@ func TestRandomMixturesOfLiteralsAndMatchesRoundTrip(t *testing.T) {
 			}
 			content = append(content, byte(float64(symbolCount)*math.Pow(random.Float64(), skew)))
 		}
-		frame = compressor.AppendFrame(frame[:0], content, Fast+Codec(round%2))
+		frame = AppendFrame(frame[:0], content, Fast+Codec(round%2))
 		var err error
 		decoded, err = DecodeFrame(decoded, frame)
 		require.NoError(t, err)

@@ -10,7 +10,7 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/diskshare"
 )
 
-func TestSaturatedDiskGetsStrongCompressionOnlyWithSpareCPU(t *testing.T) {
+func TestSaturatedDiskGetsStrongCompression(t *testing.T) {
 	const pieceDelay = 50 * time.Millisecond
 	scheduler := NewScheduler(Caps{})
 	require.Equal(t, compression.Fast, scheduler.GetCodec())
@@ -18,9 +18,5 @@ func TestSaturatedDiskGetsStrongCompressionOnlyWithSpareCPU(t *testing.T) {
 		scheduler.policy.StartPiece(now)
 		scheduler.policy.FinishPiece(diskshare.Checkpoint, diskshare.MinPieceBytes, now+pieceDelay)
 	}
-	require.Equal(t, compression.Strong, scheduler.GetCodec())
-	scheduler.SetCPUShortage(true)
-	require.Equal(t, compression.Fast, scheduler.GetCodec())
-	scheduler.SetCPUShortage(false)
 	require.Equal(t, compression.Strong, scheduler.GetCodec())
 }

@@ -22,9 +22,6 @@ type Scheduler struct {
 	probeEnd atomic.Pointer[chan struct{}]
 	reads    readCounters
 
-	compressor compression.Compressor
-	isCPUShort atomic.Bool
-
 	mutex  sync.Mutex
 	policy diskshare.Policy
 	stats  SchedulerStats
@@ -108,14 +105,11 @@ func (s *Scheduler) GetSyncInterval() time.Duration {
 	return s.policy.GetSyncInterval()
 }
 
-// SetCPUShortage reports whether the process lacks the CPU time for compression.Strong.
-func (s *Scheduler) SetCPUShortage(isShort bool) { s.isCPUShort.Store(isShort) }
-
-// GetCodec returns the compression that suits the load of the disk and the CPU.
+// GetCodec returns the compression that suits the disk's load.
 func (s *Scheduler) GetCodec() compression.Codec {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.policy.IsBottleneck() && !s.isCPUShort.Load() {
+	if s.policy.IsBottleneck() {
 		return compression.Strong
 	}
 	return compression.Fast
@@ -123,7 +117,7 @@ func (s *Scheduler) GetCodec() compression.Codec {
 
 // AppendFrame compresses content with the codec of GetCodec.
 func (s *Scheduler) AppendFrame(buffer, content []byte) []byte {
-	return s.compressor.AppendFrame(buffer, content, s.GetCodec())
+	return compression.AppendFrame(buffer, content, s.GetCodec())
 }
 
 // RunLogSync runs a durable write of byteCount bytes to the Raft log. It waits only for a probe.

@@ -18,8 +18,7 @@ func writeFile(t *testing.T, codec compression.Codec, values ...[]byte) (content
 	memory := vfs.NewMem()
 	file, err := memory.Create("file", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	var compressor compression.Compressor
-	writer := NewWriter(file, Info{Number: 7}, func(buffer, content []byte) []byte { return compressor.AppendFrame(buffer, content, codec) })
+	writer := NewWriter(file, Info{Number: 7}, func(buffer, content []byte) []byte { return compression.AppendFrame(buffer, content, codec) })
 	for index, value := range values {
 		pointer, err := writer.AddValue(fmt.Append(nil, index), value)
 		require.NoError(t, err)

@@ -14,9 +14,6 @@ import (
 // version 1 no owners, and version 2 no conflicts. Version 3 is not compressed.
 const imageVersion = 4
 
-// imageCompressor shortens the handovers of a node whose link is full.
-var imageCompressor compression.Compressor
-
 // TableImage is the content with which a lock table opens.
 type TableImage struct {
 	Epoch      uint64
@@ -28,14 +25,9 @@ type TableImage struct {
 	Conflicts  []Conflict
 }
 
-// MakeHandoverBody returns the body of the Handover command for image.
+// MakeHandoverBody returns the body of the Handover command for image. Its compression shortens the handovers of a node whose link is full.
 func MakeHandoverBody(image *TableImage) *HandoverBody {
-	const maxStronglyCompressedBytes = 8 << 20 // A larger image would stall the event loop.
-	encoded, algorithm := image.Encode(), compression.Strong
-	if len(encoded) > maxStronglyCompressedBytes {
-		algorithm = compression.Fast
-	}
-	return &HandoverBody{ImageVersion: imageVersion, Image: imageCompressor.AppendFrame(nil, encoded, algorithm)}
+	return &HandoverBody{ImageVersion: imageVersion, Image: compression.AppendFrame(nil, image.Encode(), compression.Strong)}
 }
 
 // Encode returns the image before its compression.
