@@ -611,8 +611,6 @@ type SessionResponse struct {
 	Draining bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Set in the answer to a ping.
 	Placement *Placement `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
-	// Limits on this stream's new transactions. A client may ignore them, at the cost of the node's goodput.
-	BeginQuotas []*BeginQuota `protobuf:"bytes,10,rep,name=begin_quotas,json=beginQuotas,proto3" json:"begin_quotas,omitempty"`
 	// One for each first call with Call.uses_credit that has begun a wait which other calls of its class need not share.
 	WaitNotices   []*WaitNotice `protobuf:"bytes,11,rep,name=wait_notices,json=waitNotices,proto3" json:"wait_notices,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -666,13 +664,6 @@ func (x *SessionResponse) GetDraining() bool {
 func (x *SessionResponse) GetPlacement() *Placement {
 	if x != nil {
 		return x.Placement
-	}
-	return nil
-}
-
-func (x *SessionResponse) GetBeginQuotas() []*BeginQuota {
-	if x != nil {
-		return x.BeginQuotas
 	}
 	return nil
 }
@@ -826,80 +817,6 @@ func (x *WaitNotice) GetAdmission() *AdmissionReport {
 	return nil
 }
 
-// BeginQuota asks the client to keep the excess first calls of a class, because a CPU, a disk or a link is saturated.
-// It replaces the previous quota of that class. More follow, until one is unlimited.
-type BeginQuota struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in Call.class.
-	Class string `protobuf:"bytes,1,opt,name=class,proto3" json:"class,omitempty"`
-	// The number of first calls to send until the next quota.
-	Count uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
-	// The time that the node needs for a transaction that is sent now. It refuses one with an earlier deadline.
-	DelayUs uint64 `protobuf:"varint,3,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
-	// The class has no limit any more.
-	Unlimited     bool `protobuf:"varint,4,opt,name=unlimited,proto3" json:"unlimited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BeginQuota) Reset() {
-	*x = BeginQuota{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BeginQuota) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BeginQuota) ProtoMessage() {}
-
-func (x *BeginQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BeginQuota.ProtoReflect.Descriptor instead.
-func (*BeginQuota) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *BeginQuota) GetClass() string {
-	if x != nil {
-		return x.Class
-	}
-	return ""
-}
-
-func (x *BeginQuota) GetCount() uint32 {
-	if x != nil {
-		return x.Count
-	}
-	return 0
-}
-
-func (x *BeginQuota) GetDelayUs() uint64 {
-	if x != nil {
-		return x.DelayUs
-	}
-	return 0
-}
-
-func (x *BeginQuota) GetUnlimited() bool {
-	if x != nil {
-		return x.Unlimited
-	}
-	return false
-}
-
 // Placement is a routing hint. A transaction saves a network hop per call on the
 // shards that are led by the event loop of its stream.
 type Placement struct {
@@ -943,7 +860,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[10]
+	mi := &file_edgechase_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +872,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[10]
+	mi := &file_edgechase_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +885,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Placement) GetLoopCount() uint32 {
@@ -1090,7 +1007,7 @@ type ReservedIDs struct {
 
 func (x *ReservedIDs) Reset() {
 	*x = ReservedIDs{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[11]
+	mi := &file_edgechase_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1019,7 @@ func (x *ReservedIDs) String() string {
 func (*ReservedIDs) ProtoMessage() {}
 
 func (x *ReservedIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[11]
+	mi := &file_edgechase_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1032,7 @@ func (x *ReservedIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservedIDs.ProtoReflect.Descriptor instead.
 func (*ReservedIDs) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReservedIDs) GetCoordinator() uint32 {
@@ -1206,7 +1123,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[12]
+	mi := &file_edgechase_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1135,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[12]
+	mi := &file_edgechase_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1148,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Call) GetHandle() uint64 {
@@ -1411,7 +1328,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[13]
+	mi := &file_edgechase_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1340,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[13]
+	mi := &file_edgechase_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1353,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Step) GetKind() StepKind {
@@ -1496,7 +1413,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[14]
+	mi := &file_edgechase_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1425,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[14]
+	mi := &file_edgechase_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1438,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Resume) GetTxnId() string {
@@ -1558,7 +1475,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[15]
+	mi := &file_edgechase_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1487,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[15]
+	mi := &file_edgechase_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1500,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Write) GetKey() []byte {
@@ -1649,7 +1566,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[16]
+	mi := &file_edgechase_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1578,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[16]
+	mi := &file_edgechase_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1591,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reply) GetHandle() uint64 {
@@ -1796,7 +1713,7 @@ type LockConflict struct {
 
 func (x *LockConflict) Reset() {
 	*x = LockConflict{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[17]
+	mi := &file_edgechase_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1725,7 @@ func (x *LockConflict) String() string {
 func (*LockConflict) ProtoMessage() {}
 
 func (x *LockConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[17]
+	mi := &file_edgechase_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1738,7 @@ func (x *LockConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockConflict.ProtoReflect.Descriptor instead.
 func (*LockConflict) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LockConflict) GetKey() []byte {
@@ -1856,7 +1773,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[18]
+	mi := &file_edgechase_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1785,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[18]
+	mi := &file_edgechase_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1798,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Row) GetValue() []byte {
@@ -1913,7 +1830,7 @@ type Deadlock struct {
 
 func (x *Deadlock) Reset() {
 	*x = Deadlock{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[19]
+	mi := &file_edgechase_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +1842,7 @@ func (x *Deadlock) String() string {
 func (*Deadlock) ProtoMessage() {}
 
 func (x *Deadlock) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[19]
+	mi := &file_edgechase_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +1855,7 @@ func (x *Deadlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deadlock.ProtoReflect.Descriptor instead.
 func (*Deadlock) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Deadlock) GetCertificateId() string {
@@ -1977,7 +1894,7 @@ type CycleMember struct {
 
 func (x *CycleMember) Reset() {
 	*x = CycleMember{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[20]
+	mi := &file_edgechase_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +1906,7 @@ func (x *CycleMember) String() string {
 func (*CycleMember) ProtoMessage() {}
 
 func (x *CycleMember) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[20]
+	mi := &file_edgechase_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +1919,7 @@ func (x *CycleMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleMember.ProtoReflect.Descriptor instead.
 func (*CycleMember) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CycleMember) GetTxnId() string {
@@ -2063,7 +1980,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[21]
+	mi := &file_edgechase_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +1992,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[21]
+	mi := &file_edgechase_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2005,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetOutcomeRequest) GetTxnId() string {
@@ -2132,7 +2049,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[22]
+	mi := &file_edgechase_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2061,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[22]
+	mi := &file_edgechase_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2074,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() Outcome {
@@ -2197,7 +2114,7 @@ type ListLeadersRequest struct {
 
 func (x *ListLeadersRequest) Reset() {
 	*x = ListLeadersRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[23]
+	mi := &file_edgechase_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2126,7 @@ func (x *ListLeadersRequest) String() string {
 func (*ListLeadersRequest) ProtoMessage() {}
 
 func (x *ListLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[23]
+	mi := &file_edgechase_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2139,7 @@ func (x *ListLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeadersRequest.ProtoReflect.Descriptor instead.
 func (*ListLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 // ListLeadersResponse is a routing hint, which may be out of date.
@@ -2236,7 +2153,7 @@ type ListLeadersResponse struct {
 
 func (x *ListLeadersResponse) Reset() {
 	*x = ListLeadersResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[24]
+	mi := &file_edgechase_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2165,7 @@ func (x *ListLeadersResponse) String() string {
 func (*ListLeadersResponse) ProtoMessage() {}
 
 func (x *ListLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[24]
+	mi := &file_edgechase_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2178,7 @@ func (x *ListLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeadersResponse.ProtoReflect.Descriptor instead.
 func (*ListLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListLeadersResponse) GetClientAddresses() []string {
@@ -2289,14 +2206,13 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x05calls\x18\x01 \x03(\v2\x12.edgechase.v1.CallR\x05calls\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x04R\tsessionId\"\x17\n" +
-	"\x15SendBulkCallsResponse\"\x8d\x02\n" +
+	"\x15SendBulkCallsResponse\"\xd6\x01\n" +
 	"\x0fSessionResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.edgechase.v1.ReplyR\areplies\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x125\n" +
 	"\tplacement\x18\x03 \x01(\v2\x17.edgechase.v1.PlacementR\tplacement\x12;\n" +
-	"\fbegin_quotas\x18\n" +
-	" \x03(\v2\x18.edgechase.v1.BeginQuotaR\vbeginQuotas\x12;\n" +
-	"\fwait_notices\x18\v \x03(\v2\x18.edgechase.v1.WaitNoticeR\vwaitNotices\"|\n" +
+	"\fwait_notices\x18\v \x03(\v2\x18.edgechase.v1.WaitNoticeR\vwaitNoticesJ\x04\b\n" +
+	"\x10\v\"|\n" +
 	"\x0fAdmissionReport\x12\x19\n" +
 	"\bdelay_us\x18\x01 \x01(\x04R\adelayUs\x12&\n" +
 	"\x0fservice_time_us\x18\x02 \x01(\x04R\rserviceTimeUs\x12&\n" +
@@ -2307,13 +2223,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x05cause\x18\x02 \x01(\x0e2\x17.edgechase.v1.WaitCauseR\x05cause\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12;\n" +
-	"\tadmission\x18\x05 \x01(\v2\x1d.edgechase.v1.AdmissionReportR\tadmission\"q\n" +
-	"\n" +
-	"BeginQuota\x12\x14\n" +
-	"\x05class\x18\x01 \x01(\tR\x05class\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\x12\x19\n" +
-	"\bdelay_us\x18\x03 \x01(\x04R\adelayUs\x12\x1c\n" +
-	"\tunlimited\x18\x04 \x01(\bR\tunlimited\"\xcd\x04\n" +
+	"\tadmission\x18\x05 \x01(\v2\x1d.edgechase.v1.AdmissionReportR\tadmission\"\xcd\x04\n" +
 	"\tPlacement\x12\x1d\n" +
 	"\n" +
 	"loop_count\x18\x01 \x01(\rR\tloopCount\x12\x1f\n" +
@@ -2499,7 +2409,7 @@ func file_edgechase_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_edgechase_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_edgechase_v1_store_proto_goTypes = []any{
 	(WaitCause)(0),                  // 0: edgechase.v1.WaitCause
 	(Operation)(0),                  // 1: edgechase.v1.Operation
@@ -2514,63 +2424,61 @@ var file_edgechase_v1_store_proto_goTypes = []any{
 	(*SessionResponse)(nil),         // 10: edgechase.v1.SessionResponse
 	(*AdmissionReport)(nil),         // 11: edgechase.v1.AdmissionReport
 	(*WaitNotice)(nil),              // 12: edgechase.v1.WaitNotice
-	(*BeginQuota)(nil),              // 13: edgechase.v1.BeginQuota
-	(*Placement)(nil),               // 14: edgechase.v1.Placement
-	(*ReservedIDs)(nil),             // 15: edgechase.v1.ReservedIDs
-	(*Call)(nil),                    // 16: edgechase.v1.Call
-	(*Step)(nil),                    // 17: edgechase.v1.Step
-	(*Resume)(nil),                  // 18: edgechase.v1.Resume
-	(*Write)(nil),                   // 19: edgechase.v1.Write
-	(*Reply)(nil),                   // 20: edgechase.v1.Reply
-	(*LockConflict)(nil),            // 21: edgechase.v1.LockConflict
-	(*Row)(nil),                     // 22: edgechase.v1.Row
-	(*Deadlock)(nil),                // 23: edgechase.v1.Deadlock
-	(*CycleMember)(nil),             // 24: edgechase.v1.CycleMember
-	(*GetOutcomeRequest)(nil),       // 25: edgechase.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),      // 26: edgechase.v1.GetOutcomeResponse
-	(*ListLeadersRequest)(nil),      // 27: edgechase.v1.ListLeadersRequest
-	(*ListLeadersResponse)(nil),     // 28: edgechase.v1.ListLeadersResponse
+	(*Placement)(nil),               // 13: edgechase.v1.Placement
+	(*ReservedIDs)(nil),             // 14: edgechase.v1.ReservedIDs
+	(*Call)(nil),                    // 15: edgechase.v1.Call
+	(*Step)(nil),                    // 16: edgechase.v1.Step
+	(*Resume)(nil),                  // 17: edgechase.v1.Resume
+	(*Write)(nil),                   // 18: edgechase.v1.Write
+	(*Reply)(nil),                   // 19: edgechase.v1.Reply
+	(*LockConflict)(nil),            // 20: edgechase.v1.LockConflict
+	(*Row)(nil),                     // 21: edgechase.v1.Row
+	(*Deadlock)(nil),                // 22: edgechase.v1.Deadlock
+	(*CycleMember)(nil),             // 23: edgechase.v1.CycleMember
+	(*GetOutcomeRequest)(nil),       // 24: edgechase.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),      // 25: edgechase.v1.GetOutcomeResponse
+	(*ListLeadersRequest)(nil),      // 26: edgechase.v1.ListLeadersRequest
+	(*ListLeadersResponse)(nil),     // 27: edgechase.v1.ListLeadersResponse
 }
 var file_edgechase_v1_store_proto_depIdxs = []int32{
-	16, // 0: edgechase.v1.SessionRequest.calls:type_name -> edgechase.v1.Call
+	15, // 0: edgechase.v1.SessionRequest.calls:type_name -> edgechase.v1.Call
 	7,  // 1: edgechase.v1.SessionRequest.backlogs:type_name -> edgechase.v1.ClassBacklog
-	16, // 2: edgechase.v1.SendBulkCallsRequest.calls:type_name -> edgechase.v1.Call
-	20, // 3: edgechase.v1.SessionResponse.replies:type_name -> edgechase.v1.Reply
-	14, // 4: edgechase.v1.SessionResponse.placement:type_name -> edgechase.v1.Placement
-	13, // 5: edgechase.v1.SessionResponse.begin_quotas:type_name -> edgechase.v1.BeginQuota
-	12, // 6: edgechase.v1.SessionResponse.wait_notices:type_name -> edgechase.v1.WaitNotice
-	0,  // 7: edgechase.v1.WaitNotice.cause:type_name -> edgechase.v1.WaitCause
-	11, // 8: edgechase.v1.WaitNotice.admission:type_name -> edgechase.v1.AdmissionReport
-	15, // 9: edgechase.v1.Placement.reserved_ids:type_name -> edgechase.v1.ReservedIDs
-	15, // 10: edgechase.v1.Placement.bulk_reserved_ids:type_name -> edgechase.v1.ReservedIDs
-	1,  // 11: edgechase.v1.Call.operation:type_name -> edgechase.v1.Operation
-	19, // 12: edgechase.v1.Call.writes:type_name -> edgechase.v1.Write
-	18, // 13: edgechase.v1.Call.resume:type_name -> edgechase.v1.Resume
-	17, // 14: edgechase.v1.Call.steps:type_name -> edgechase.v1.Step
-	2,  // 15: edgechase.v1.Step.kind:type_name -> edgechase.v1.StepKind
-	3,  // 16: edgechase.v1.Reply.outcome:type_name -> edgechase.v1.Outcome
-	22, // 17: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
-	23, // 18: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
-	21, // 19: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
-	3,  // 20: edgechase.v1.Reply.presumed_outcome:type_name -> edgechase.v1.Outcome
-	11, // 21: edgechase.v1.Reply.admission:type_name -> edgechase.v1.AdmissionReport
-	24, // 22: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
-	3,  // 23: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
-	6,  // 24: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
-	8,  // 25: edgechase.v1.StoreService.SendBulkCalls:input_type -> edgechase.v1.SendBulkCallsRequest
-	25, // 26: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
-	27, // 27: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
-	4,  // 28: edgechase.v1.StoreService.WatchHeartbeats:input_type -> edgechase.v1.WatchHeartbeatsRequest
-	10, // 29: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
-	9,  // 30: edgechase.v1.StoreService.SendBulkCalls:output_type -> edgechase.v1.SendBulkCallsResponse
-	26, // 31: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
-	28, // 32: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
-	5,  // 33: edgechase.v1.StoreService.WatchHeartbeats:output_type -> edgechase.v1.WatchHeartbeatsResponse
-	29, // [29:34] is the sub-list for method output_type
-	24, // [24:29] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	15, // 2: edgechase.v1.SendBulkCallsRequest.calls:type_name -> edgechase.v1.Call
+	19, // 3: edgechase.v1.SessionResponse.replies:type_name -> edgechase.v1.Reply
+	13, // 4: edgechase.v1.SessionResponse.placement:type_name -> edgechase.v1.Placement
+	12, // 5: edgechase.v1.SessionResponse.wait_notices:type_name -> edgechase.v1.WaitNotice
+	0,  // 6: edgechase.v1.WaitNotice.cause:type_name -> edgechase.v1.WaitCause
+	11, // 7: edgechase.v1.WaitNotice.admission:type_name -> edgechase.v1.AdmissionReport
+	14, // 8: edgechase.v1.Placement.reserved_ids:type_name -> edgechase.v1.ReservedIDs
+	14, // 9: edgechase.v1.Placement.bulk_reserved_ids:type_name -> edgechase.v1.ReservedIDs
+	1,  // 10: edgechase.v1.Call.operation:type_name -> edgechase.v1.Operation
+	18, // 11: edgechase.v1.Call.writes:type_name -> edgechase.v1.Write
+	17, // 12: edgechase.v1.Call.resume:type_name -> edgechase.v1.Resume
+	16, // 13: edgechase.v1.Call.steps:type_name -> edgechase.v1.Step
+	2,  // 14: edgechase.v1.Step.kind:type_name -> edgechase.v1.StepKind
+	3,  // 15: edgechase.v1.Reply.outcome:type_name -> edgechase.v1.Outcome
+	21, // 16: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
+	22, // 17: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
+	20, // 18: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
+	3,  // 19: edgechase.v1.Reply.presumed_outcome:type_name -> edgechase.v1.Outcome
+	11, // 20: edgechase.v1.Reply.admission:type_name -> edgechase.v1.AdmissionReport
+	23, // 21: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
+	3,  // 22: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
+	6,  // 23: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
+	8,  // 24: edgechase.v1.StoreService.SendBulkCalls:input_type -> edgechase.v1.SendBulkCallsRequest
+	24, // 25: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
+	26, // 26: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
+	4,  // 27: edgechase.v1.StoreService.WatchHeartbeats:input_type -> edgechase.v1.WatchHeartbeatsRequest
+	10, // 28: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
+	9,  // 29: edgechase.v1.StoreService.SendBulkCalls:output_type -> edgechase.v1.SendBulkCallsResponse
+	25, // 30: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
+	27, // 31: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
+	5,  // 32: edgechase.v1.StoreService.WatchHeartbeats:output_type -> edgechase.v1.WatchHeartbeatsResponse
+	28, // [28:33] is the sub-list for method output_type
+	23, // [23:28] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_edgechase_v1_store_proto_init() }
@@ -2578,14 +2486,14 @@ func file_edgechase_v1_store_proto_init() {
 	if File_edgechase_v1_store_proto != nil {
 		return
 	}
-	file_edgechase_v1_store_proto_msgTypes[13].OneofWrappers = []any{}
+	file_edgechase_v1_store_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgechase_v1_store_proto_rawDesc), len(file_edgechase_v1_store_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   25,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
