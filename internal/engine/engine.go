@@ -27,10 +27,11 @@ import (
 type Options struct {
 	Context *loop.Context
 	// Cluster is read on the loop. Only the loop may replace its Nodes.
-	Cluster  *config.Cluster
-	Log      storage.Log
-	Store    storage.Store
-	Registry replication.ShardRegistry
+	Cluster      *config.Cluster
+	Log          storage.Log
+	Store        storage.Store
+	RetainedLogs storage.RetainedLogs
+	Registry     replication.ShardRegistry
 	// History is shared by all loops of the node.
 	History replication.NodeHistory
 	Events  eventlog.Sink
@@ -88,7 +89,7 @@ func New(options Options) (*Engine, error) {
 	e.replication, err = replication.NewHost(replication.Options{
 		Context: context, Cluster: cluster, Log: options.Log, Store: options.Store, NewStateMachine: e.shards.AddReplica,
 		IsDiskStalled: events.isStalled, Registry: options.Registry, Override: options.Override,
-		History: options.History, Links: e.links,
+		History: options.History, Links: e.links, RetainedLogs: options.RetainedLogs,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("restore replicas of event loop %d: %w", context.LoopIndex, err)

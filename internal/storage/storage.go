@@ -90,6 +90,8 @@ type Replica interface {
 	// GetDamage returns the damage that reads, compactions and the scrub have found. It is cheap enough to poll.
 	// It is set before a read fails, and is DamageNone again when Import.Commit or Destroy calls done.
 	GetDamage() Damage
+	// MeasureBytes passes done the approximate size that the rows and records take on disk.
+	MeasureBytes(done func(byteCount int64))
 	// Checkpoint atomically makes all earlier writes and metadata durable, and no later write.
 	// Checkpoint, Import.Commit and Destroy take effect in call order.
 	Checkpoint(metadata []byte, done func())

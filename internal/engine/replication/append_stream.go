@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -9,7 +10,9 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/engine/replication/retention"
 	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/storage"
 )
 
 // maxCatchUpBytes bounds one append from a backlog, so that the streams to a node take turns.
@@ -47,6 +50,9 @@ type appendStream struct {
 	lagCreditBytes int
 	isScheduled    bool // the stream is in creditPool.backlogged
 	batch          appendBatch
+	// reader is nil until the backlog needs it, and search while the library sends the entries.
+	reader *retention.Reader
+	search *logSearch
 }
 
 func (s *appendStream) findCreditLimit(traffic credit.Traffic, byteCount int) credit.Limit {
@@ -114,7 +120,7 @@ func (s *appendStream) transmitAppend(traffic credit.Traffic, message *raftpb.Me
 
 // sendAppend sends an append of the library, or adds it to the backlog. New entries that asked for no credit need none.
 func (s *appendStream) sendAppend(message *raftpb.Message) {
-	isContinuation := message.Index == s.backlogIndex
+	isContinuation := message.Index == s.backlogIndex && s.search == nil
 	if !isContinuation { // the library has given up the earlier appends
 		s.reset()
 		s.sentIndex = message.Index
@@ -133,27 +139,60 @@ func (s *appendStream) sendAppend(message *raftpb.Message) {
 
 // sendEmptyAppend lets the member report lost appends. It must not take the backlog for one.
 func (s *appendStream) sendEmptyAppend(message *raftpb.Message) {
+	if s.search != nil { // the library no longer waits for a snapshot
+		s.reset()
+	}
 	if s.backlogBytes > 0 {
-		s.sendEntries(nil)
+		s.sendEmptyBacklogAppend()
 	} else {
 		s.transmitAppend(credit.Foreground, message)
 	}
 }
 
-// sendEntries sends entries, which follow sentIndex.
-func (s *appendStream) sendEntries(entries []raftpb.Entry) {
-	log := s.leader.log
-	if term, err := log.memory.getTerm(s.sentIndex); err == nil {
-		s.transmitAppend(credit.CatchUp, &raftpb.Message{
-			Type: raftpb.MsgApp, To: uint64(s.node), Term: log.getTerm(),
-			Index: s.sentIndex, LogTerm: term, Entries: entries, Commit: log.getCommitIndex(),
-		})
+func (s *appendStream) sendEmptyBacklogAppend() {
+	if unsent, err := s.readUnsent(); err == nil {
+		s.sendEntries(unsent.Base, nil)
 	}
 }
+
+// readUnsent returns entries that follow sentIndex.
+func (s *appendStream) readUnsent() (storage.LogRange, error) {
+	if s.reader == nil {
+		s.reader = s.leader.log.retained.NewReader(func() {}) // The next Host.Flush tries all backlogs.
+	}
+	return s.reader.Read(s.sentIndex)
+}
+
+func (s *appendStream) sendEntries(base storage.LogPosition, entries []raftpb.Entry) {
+	log := s.leader.log
+	s.transmitAppend(credit.CatchUp, &raftpb.Message{
+		Type: raftpb.MsgApp, To: uint64(s.node), Term: log.getTerm(),
+		Index: base.Index, LogTerm: base.Term, Entries: entries, Commit: log.getCommitIndex(),
+	})
+}
+
+func (s *appendStream) setBacklogBytes(byteCount int) { s.backlogBytes = byteCount }
 
 // sendBacklog sends one append if there is a backlog and credit for it. No Ready may be unhandled.
 func (s *appendStream) sendBacklog() (isSent bool) {
 	if s.backlogBytes == 0 || s.leader.transfer.withholdsEntriesFrom(s.node) {
+		return false
+	}
+	unsent, err := s.readUnsent()
+	switch {
+	case errors.Is(err, retention.ErrPending):
+		return false
+	case s.search != nil && (err != nil || s.search.isForeign(unsent.Base)):
+		s.requestSnapshot()
+		return false
+	case err != nil:
+		s.restart()
+		return false
+	case s.search != nil && s.search.isProbing:
+		if !s.search.isProbeSent {
+			s.search.isProbeSent = true
+			s.sendEntries(unsent.Base, nil)
+		}
 		return false
 	}
 	maxBytes := min(max(s.window.GetFreeBytes(credit.CatchUp), 0), maxCatchUpBytes)
@@ -161,18 +200,18 @@ func (s *appendStream) sendBacklog() (isSent bool) {
 	if mayOverdraw {
 		maxBytes = maxCatchUpBytes
 	}
-	entries, err := raftStorage{s.leader.log}.Entries(s.sentIndex+1, s.backlogIndex+1, uint64(maxBytes))
-	if err != nil { // the entries have left the memory, so the library has to start a snapshot
-		s.restart()
-		return false
-	}
+	entries := limitEntries(unsent.Entries[:storage.CountEntriesBelow(unsent.Entries, s.backlogIndex+1)], maxBytes)
 	byteCount := sumEntryBytes(entries)
 	if !mayOverdraw && s.findCreditLimit(credit.CatchUp, byteCount).IsReached() {
 		return false
 	}
-	s.sendEntries(entries)
-	if s.backlogBytes -= byteCount; mayOverdraw {
+	if s.sendEntries(unsent.Base, entries); mayOverdraw {
 		s.link.FlushAppends(wire.Route(s.leader.peers.state.shard))
+	}
+	if s.search != nil {
+		s.extendSearchBacklog()
+	} else {
+		s.setBacklogBytes(s.backlogBytes - byteCount)
 	}
 	s.leader.transfer.advance()
 	return true
@@ -209,10 +248,12 @@ func (s *appendStream) handleAcknowledgment(index uint64, receipt syncReceipt) {
 
 // getRelativeLag returns the backlog as a multiple of its target, a quarter of the entries that stay in memory.
 func (s *appendStream) getRelativeLag() float64 {
-	return 4 * float64(s.backlogBytes) / float64(min(s.leader.env.logShareBytes, maxReplicaLogBytes))
+	return 4 * float64(s.backlogBytes) / float64(s.leader.env.maxMemoryLogBytes)
 }
 
-func (s *appendStream) isLagging() bool { return s.backlogBytes > 0 && s.getRelativeLag() > 0.5 }
+func (s *appendStream) isLagging() bool {
+	return s.backlogBytes > 0 && s.search == nil && s.getRelativeLag() > 0.5
+}
 
 // addLagCredit ties the shard's rate to that of a lagging member: equal at the target lag, and at least half of it beyond.
 func (s *appendStream) addLagCredit(acknowledgedBytes int) {
@@ -225,14 +266,23 @@ func (s *appendStream) addLagCredit(acknowledgedBytes int) {
 
 // restart makes the library send all unacknowledged entries again.
 func (s *appendStream) restart() {
+	if s.search != nil {
+		s.leader.raft.ReportSnapshotEnd(s.node)
+	}
 	s.reset()
 	s.leader.raft.ReportUnreachable(s.node)
 }
 
 // reset drops the backlog, and returns the credit of the appends in flight.
 func (s *appendStream) reset() {
+	s.releaseAppends()
+	s.setBacklogBytes(0)
+	s.backlogIndex, s.lagCreditBytes, s.reader, s.search = 0, 0, nil, nil
+}
+
+func (s *appendStream) releaseAppends() {
 	for _, sent := range s.inFlight {
 		s.window.Release(sent.traffic, sent.byteCount)
 	}
-	s.inFlight, s.backlogIndex, s.backlogBytes, s.lagCreditBytes = s.inFlight[:0], 0, 0, 0
+	s.inFlight = s.inFlight[:0]
 }

@@ -30,10 +30,15 @@ type applier struct {
 	// hasRows means that machine and rows hold the result of all entries through log.applied. Without it
 	// neither may be used, and only membership entries take effect, until a snapshot is installed.
 	// It changes only while Raft is stopped, so StartLeading and StopLeading stay paired.
-	hasRows      bool
-	isDeferred   bool
-	isClosed     bool
-	loggedDamage storage.Damage
+	hasRows bool
+	// replay, unless nil, uses machine and rows although hasRows is false.
+	replay *rowReplay
+	// appendedBytes of committed entries have arrived since the last batch. The next is larger by twice that, so that
+	// a replica that catches up does not collect the entries in memory faster than it applies them.
+	appendedBytes int
+	isDeferred    bool
+	isClosed      bool
+	loggedDamage  storage.Damage
 	// isBatching is set from an append until the next other message or tick. A replica thus never
 	// campaigns or leads while it is set. It does not delay a membership, which changes the quorum.
 	isBatching bool
@@ -51,12 +56,12 @@ func (a *applier) restoreMachine(stored *checkpoint) error {
 	return nil
 }
 
-// saveMachine returns the metadata for an immediate checkpoint or export of the rows.
-func (a *applier) saveMachine() []byte {
-	assertInvariant(a.hasRows, "a replica without rows saves no state")
+// saveMachine returns the metadata for an immediate checkpoint or export of the rows, which hold the entries through applied.
+func (a *applier) saveMachine(applied position, members membership) []byte {
+	assertInvariant(a.hasRows || a.replay != nil, "a replica without rows saves no state")
 	return encodeCheckpoint(&checkpoint{
-		applied: a.log.applied, membership: a.log.membership, machineState: a.machine.SaveState(),
-		history: a.log.state.history, branches: a.log.state.branches.selectThrough(a.log.applied.Term),
+		applied: applied, membership: members, machineState: a.machine.SaveState(),
+		history: a.log.state.history, branches: a.log.state.branches.selectThrough(applied.Term),
 	})
 }
 
@@ -112,8 +117,10 @@ func (a *applier) applyCommitted() {
 	for index := range min(len(backlog), followerBatchEntries) {
 		prefetch.LoadSlice(backlog[index].Data)
 	}
+	maxBytes := maxApplyBytes + 2*a.appendedBytes
+	a.appendedBytes = 0
 	for appliedBytes := 0; a.hasBacklog(); {
-		if appliedBytes >= maxApplyBytes {
+		if appliedBytes >= maxBytes {
 			a.deferToNextIteration()
 			return
 		}

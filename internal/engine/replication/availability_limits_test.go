@@ -31,8 +31,6 @@ func TestReplicaWithoutRowsBesideADeadOneKeepsItsLogWithinTheLimit(t *testing.T)
 	c.getNode(1 + 2 + 3 - leader.id - follower.id).crash()
 	c.runFor(15 * time.Second)
 	require.True(t, c.areAllShardsServing())
-	knownissue.ExpectFailure(t, "A replica without rows beside a dead one retains its node's Raft log", func(t require.TestingT) {
-		const maxEntries = 120
-		require.LessOrEqual(t, len(follower.readStoredEntries()), maxEntries)
-	})
+	const maxEntries = 120
+	require.LessOrEqual(t, len(follower.readStoredEntries()), maxEntries)
 }

@@ -36,9 +36,8 @@ func (h *Host) HandOver(shard model.ShardID, target model.NodeID) {
 	}
 }
 
-// listBalancingTargets returns none while the leader copies a replica, because its successor would begin that again.
 func (l *leadership) listBalancingTargets() []model.NodeID {
-	if !l.handovers.canStart() || l.rebuilder.isActive() || l.snapshots.isSending() {
+	if !l.handovers.canStart() || l.rebuilder.isActive() {
 		return nil
 	}
 	members := &l.log.membership

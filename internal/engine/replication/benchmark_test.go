@@ -51,7 +51,7 @@ func newLockstepCluster(b *testing.B) *lockstepCluster {
 		context := &loop.Context{Node: node, LoopCount: 1, Random: rand.New(rand.NewPCG(uint64(node), 0)), Logger: slog.Default()}
 		host, err := NewHost(Options{
 			Context: context, Links: credit.NewLinks(context, cluster.Timers.Coordinator),
-			Cluster: cluster, Log: discardingLog{disk}, Store: disk, Registry: MemoryRegistry{}, History: new(nodehistory.State),
+			Cluster: cluster, Log: discardingLog{disk}, Store: disk, RetainedLogs: disk, Registry: MemoryRegistry{}, History: new(nodehistory.State),
 			NewStateMachine: func(shard model.ShardID, group Group, _ storage.Rows) StateMachine {
 				if cluster.GetInitialReplicas(shard)[0] == node {
 					c.leaders = append(c.leaders, group)

@@ -1,16 +1,16 @@
 package replication
 
+import "github.com/edgechase/edgechase/internal/engine/replication/retention"
+
 const (
 	// checkpointTicks is the mean interval between the checkpoints of a replica that applies entries.
 	checkpointTicks = 250
 	// checkpointBytes is the mean size of the writes that start a checkpoint earlier.
 	checkpointBytes = 2 << 20
 
-	// Limits on the applied entries that stay in memory for replicas that lag.
+	// Limits on the applied entries that stay in memory for replicas that lag. Older ones move to the retained log.
 	maxNodeLogBytes    = 512 << 20
 	maxReplicaLogBytes = 64 << 20
-	// snapshotRetentionTicks is the time that a follower has to catch up from the log after a snapshot.
-	snapshotRetentionTicks = 30
 	// relocationTicks is the least interval between two relocations of a replica's entries.
 	relocationTicks = 30
 )
@@ -34,9 +34,9 @@ type checkpointer struct {
 	durable                    position
 	nextTick, maxDirtyBytes    int
 	isWriting, hasCheckpointed bool
-	// retentionExpiryTick ends the larger memory limit that lets a replica continue from a snapshot.
-	retentionExpiryTick int
-	nextRelocationTick  int
+	// releasedIndex is the last result of retention.Log.Release.
+	releasedIndex      uint64
+	nextRelocationTick int
 }
 
 // recordDurable records the checkpoint that was loaded or imported.
@@ -58,7 +58,7 @@ func (c *checkpointer) scheduleNext() {
 func (c *checkpointer) runRound() {
 	reclaimIndex := c.log.state.getReclaimIndex()
 	if !c.applier.hasRows {
-		if reclaimIndex > 0 && c.truncateReplicatedEntries() < reclaimIndex {
+		if reclaimIndex > 0 && c.truncateReleasedEntries() < reclaimIndex {
 			c.relocateEntries()
 		}
 		return
@@ -82,20 +82,24 @@ func (c *checkpointer) runRound() {
 }
 
 func (c *checkpointer) startCheckpoint() {
-	applied := c.log.applied
+	c.writeCheckpoint(c.log.applied, c.log.membership, func() {})
+}
+
+// writeCheckpoint requires rows that hold the entries through applied.
+func (c *checkpointer) writeCheckpoint(applied position, members membership, done func()) {
 	c.isWriting, c.hasCheckpointed = true, true
 	c.scheduleNext()
-	c.applier.rows.Checkpoint(c.applier.saveMachine(), func() {
+	c.applier.rows.Checkpoint(c.applier.saveMachine(applied, members), func() {
 		c.isWriting, c.durable = false, applied
 		c.env.stats.Checkpoints++
+		done()
 	})
 }
 
-// truncateDiskLog keeps the entries that a member still lacks, unless the log is near its size limit.
-// If the other members' rows are found damaged after a restart, that member needs them to become the good copy.
+// truncateDiskLog keeps the entries that are still in memory, because a member lacks them and the retained log does too.
 func (c *checkpointer) truncateDiskLog(isNearLimit bool) {
 	last := c.durable
-	if base := c.log.memory.base; base.Index < last.Index && !isNearLimit {
+	if base := c.log.memory.base; base.Index < last.Index {
 		last = base
 	}
 	if isNearLimit || last.Index > c.log.state.truncated.Index {
@@ -103,13 +107,13 @@ func (c *checkpointer) truncateDiskLog(isNearLimit bool) {
 	}
 }
 
-// truncateReplicatedEntries lets a replica without rows drop the entries that all members hold, and returns the last dropped index.
-// It has no checkpoint to apply them to, and the leader that reported them has rows which include them.
-func (c *checkpointer) truncateReplicatedEntries() uint64 {
+// truncateReleasedEntries lets a replica without rows drop the entries that no member needs or that are in the retained log, and returns
+// the last dropped index. It has no checkpoint to apply them to, and the leader has rows which include them.
+func (c *checkpointer) truncateReleasedEntries() uint64 {
 	state := c.log.state
 	last := state.truncated
-	index := min(c.log.replicatedIndex, c.log.applied.Index)
-	if term, err := c.log.memory.getTerm(index); err == nil {
+	index := min(c.releasedIndex, c.log.applied.Index)
+	if term, err := c.log.memory.getTerm(index); err == nil && c.log.replicatedIndex != 0 {
 		last = position{Term: term, Index: index}
 	}
 	state.truncateLog(last)
@@ -139,21 +143,36 @@ func (c *checkpointer) relocateEntries() {
 	state.truncateLog(memory.base)
 }
 
-// trimMemoryLog drops the applied entries that all members hold, and more if the log exceeds its share of memory.
-func (c *checkpointer) trimMemoryLog(isSendingSnapshot, isReceivingSnapshot bool) {
-	if isSendingSnapshot || isReceivingSnapshot {
-		c.retentionExpiryTick = c.env.tickCount + snapshotRetentionTicks
+// trimMemoryLog drops the applied entries that no member needs. It moves more to the retained log if the memory or the Raft log is short.
+func (c *checkpointer) trimMemoryLog() {
+	log := c.log
+	maxBytes, reclaimIndex := c.env.maxMemoryLogBytes, log.state.getReclaimIndex()
+	switch {
+	case c.applier.hasRows:
+		reclaimIndex = min(reclaimIndex, c.durable.Index)
+	case log.replicatedIndex == 0: // If no member has rows, the log does not grow, and relocateEntries needs all of it.
+		maxBytes, reclaimIndex = maxBytes+log.recoveredBytes, 0
 	}
-	maxBytes := maxReplicaLogBytes
-	if c.env.tickCount >= c.retentionExpiryTick {
-		maxBytes = min(maxBytes, c.env.logShareBytes)
+	excessIndex := log.memory.findExcessIndex(maxBytes)
+	c.releasedIndex = log.retained.Release(c.listHolds(), max(excessIndex, reclaimIndex), log.applied.Index)
+	if c.applier.hasRows {
+		log.memory.discardPrefix(c.releasedIndex)
+	} else {
+		log.memory.discardPrefix(min(c.releasedIndex, excessIndex))
 	}
-	if !c.applier.hasRows { // If no member has rows, the log does not grow, and relocateEntries needs all of it.
-		maxBytes += c.log.recoveredBytes
+}
+
+// listHolds returns a buffer that all replicas share.
+func (c *checkpointer) listHolds() []retention.Hold {
+	// A new leader with a shorter log may report less than its predecessor, which must not void this hold.
+	holds := c.env.holdBuffer[:0]
+	holds = append(holds, retention.Hold{Index: max(c.log.replicatedIndex, c.log.retained.GetBaseIndex()), MaxBytes: retention.Unlimited})
+	for _, hold := range c.log.holds {
+		holds = append(holds, hold.Hold)
 	}
-	obsoleteIndex := c.log.replicatedIndex
-	if isReceivingSnapshot || !c.applier.hasRows {
-		obsoleteIndex = 0 // a damaged replica applies the entries after the snapshot again
+	if replay := c.applier.replay; replay != nil {
+		holds = append(holds, retention.Hold{Index: replay.applied.Index, MaxBytes: retention.Unlimited})
 	}
-	c.log.memory.discardPrefix(obsoleteIndex, c.log.applied.Index, maxBytes)
+	c.env.holdBuffer = holds
+	return holds
 }

@@ -70,7 +70,7 @@ func (q *confirmationQueue) recordResponse(node model.NodeID, sendTime time.Dura
 func (q *confirmationQueue) sendHeartbeats(leader *leadership) {
 	if q.fastestNode != 0 && leader.followers.hasQuorum(leader.log.membership.Voters, func(f *follower) bool { return f.node == q.fastestNode }) {
 		heartbeat := raftpb.Message{Type: raftpb.MsgHeartbeat, To: uint64(q.fastestNode), Term: leader.log.getTerm()}
-		leader.peers.sendHeartbeat(&heartbeat, leader.log.replicatedIndex)
+		leader.peers.sendHeartbeat(&heartbeat, leader.log)
 	} else {
 		leader.raft.SendHeartbeats()
 	}

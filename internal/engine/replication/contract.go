@@ -12,13 +12,14 @@ import (
 
 // Options configures the Host of one event loop.
 type Options struct {
-	Context  *loop.Context
-	Cluster  *config.Cluster
-	Links    *credit.Links
-	Log      storage.Log
-	Store    storage.Store
-	Registry ShardRegistry
-	History  NodeHistory
+	Context      *loop.Context
+	Cluster      *config.Cluster
+	Links        *credit.Links
+	Log          storage.Log
+	Store        storage.Store
+	RetainedLogs storage.RetainedLogs
+	Registry     ShardRegistry
+	History      NodeHistory
 	// NewStateMachine is called for each replica that this loop starts to host.
 	NewStateMachine func(shard model.ShardID, group Group, rows storage.Rows) StateMachine
 	// IsDiskStalled, unless nil, reports a stall of other files than Log. It has the effects of a stalled log sync.

@@ -91,6 +91,16 @@ func (s *streamSet) get(node model.NodeID) *appendStream {
 	return s.known[len(s.known)-1]
 }
 
+// findSearching returns the stream to node if that has a logSearch, or nil.
+func (s *streamSet) findSearching(node model.NodeID) *appendStream {
+	for _, stream := range s.known {
+		if stream.search != nil && stream.node == node {
+			return stream
+		}
+	}
+	return nil
+}
+
 // findLimit requires credit from the leader and a quorum. That quorum has no backlog, so a fence that follows waits for none.
 // It also waits for every other healthy follower, which would otherwise fall behind until it needed a replica copy.
 func (s *streamSet) findLimit(byteCount int) (limit credit.Limit) {
@@ -117,7 +127,7 @@ func (s *streamSet) findLimit(byteCount int) (limit credit.Limit) {
 			return limit
 		}
 	}
-	return s.leader.snapshots.findWriteLimit()
+	return credit.Limit{}
 }
 
 // isSlow reports whether the shard leaves a follower behind, instead of slowing down to its rate.
@@ -136,9 +146,6 @@ func (s *streamSet) isSlow(stream *appendStream) bool {
 
 // reserveCredit must follow a findLimit that found none.
 func (s *streamSet) reserveCredit(byteCount int) {
-	for _, transfer := range s.leader.snapshots.transfers {
-		transfer.budget.reserveCredit(byteCount)
-	}
 	if pool := &s.leader.env.credits; !s.isReserving {
 		s.isReserving, pool.reserving = true, append(pool.reserving, s)
 	}

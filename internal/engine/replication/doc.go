@@ -18,7 +18,7 @@
 //	└ slot, per shard         creates and destroys the replica, and checks its peers' historyID and branches
 //	  ├ durableState          term, vote and newest membership; writes storage.Log
 //	  └ replica               connects the parts below, and owns their lifecycle
-//	    ├ replicaLog          entries, and the memberships in them
+//	    ├ replicaLog          entries, and the memberships in them; older ones are in a retention.Log
 //	    ├ peerSet             sends messages; keeps incarnations apart
 //	    │ └ unconfirmedRemoval  keeps the replica stopped and intact until a live group confirms its removal
 //	    ├ recovery            decides, from its witnessSet's survey, when the replica may join
@@ -26,8 +26,9 @@
 //	    ├ election            decides when to campaign and vote
 //	    ├ applier             the StateMachine and its rows
 //	    ├ checkpointer        checkpoints and log truncation
-//	    ├ snapshotReceiver    imports a snapshot
+//	    ├ snapshotSender      exports snapshots
+//	    ├ snapshotReceiver    imports a snapshot; a rowReplay applies the retained log to a repair
 //	    └ raftDriver          input and output of the raftnode.Node
 //	      └ leadership, per term: proposalQueue, followerSet (with the lease),
-//	        reconfiguration, handoverPlanner, leaderTransfer, snapshotSender
+//	        reconfiguration, handoverPlanner, leaderTransfer, holdPlanner
 package replication

@@ -6,6 +6,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/replication/retention"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -26,8 +27,10 @@ type environment struct {
 	slowReason    health.Signal // has no meaning while health is Healthy
 	// isOccupied means that this loop led a shard at the last tick, in a cluster that hasSpareNodes.
 	isOccupied bool
-	// logShareBytes is each replica's share of maxNodeLogBytes, as of the last tick.
-	logShareBytes int
+	// maxMemoryLogBytes is the limit of each replica, as of the last tick.
+	maxMemoryLogBytes int
+	holdBuffer        []retention.Hold
+	retentionStats    retention.Stats
 
 	syncs   syncQueue
 	credits creditPool

@@ -35,11 +35,13 @@ type follower struct {
 	nextResponseTick     int // the first tick in which the library sees another heartbeat response
 	nextRepairTick       int
 	isCaughtUp           bool
-	wasCaughtUp          bool // at any tick of this term
-	laggingTicks         int  // consecutive ticks for which it was not caught up
-	isBehindLog          bool // it needs an entry that the leader no longer has
-	// needsEntriesAfterSnapshot lasts from the end of a snapshot until the follower has caught up, or is left behind.
-	needsEntriesAfterSnapshot bool
+	wasCaughtUp          bool   // at any tick of this term
+	laggingTicks         int    // consecutive ticks for which it was not caught up
+	isBehindLog          bool   // it needs an entry that the leader no longer has
+	matchIndex           uint64 // as of the last tick
+	copy                 copyProgress
+	// The indexes of its memberHolds. copyHeldIndex is 0 if it has only one.
+	heldIndex, copyHeldIndex uint64
 	// ineligibleTicks is what remains of transferBackoffTicks.
 	transferBackoffTicks, ineligibleTicks int
 }
@@ -62,8 +64,6 @@ type followerSet struct {
 	env  *environment
 	raft *raftnode.Node
 	log  *replicaLog
-	// lacksRows keeps replicatedIndex at 0, so that all members keep their entries for rows that an operator restores.
-	lacksRows bool
 
 	// leaseExpiry counts from the send time of a heartbeat, never from a response's arrival: a quorum was
 	// in this term at or after that time, so no later leader was elected before it.
@@ -71,6 +71,7 @@ type followerSet struct {
 	hasNewResponse bool // a heartbeat response has arrived since the last flush
 	// previousCommitIndex is the commit index at the last tick. A follower that holds it is caught up.
 	previousCommitIndex uint64
+	leastMatchIndex     uint64 // of all members, at the last tick
 	known               []*follower
 }
 
@@ -79,6 +80,7 @@ func (s *followerSet) get(node model.NodeID) *follower {
 	index := slices.IndexFunc(s.known, func(f *follower) bool { return f.node == node })
 	if index < 0 {
 		index, s.known = len(s.known), append(s.known, &follower{node: node})
+		s.known[index].inheritHolds(s.log)
 	}
 	return s.known[index]
 }
@@ -126,7 +128,7 @@ func (s *followerSet) handleHeartbeatResponse(node model.NodeID, sendTime time.D
 		sender.unresponsiveTicks = 0
 		sender.acceptsLeadership = fields.AcceptsLeadership
 		sender.isOccupied = fields.IsOccupied
-		sender.damage = fields.Damage
+		sender.damage, sender.copy = fields.Damage, fields.Copy
 		sender.health = fields.Health
 		s.hasNewResponse = true
 		if s.hasQuorum(s.log.membership.Voters, func(f *follower) bool { return f.acknowledgedSendTime >= sendTime }) {
@@ -151,25 +153,20 @@ func (s *followerSet) extendLease(sendTime time.Duration) {
 }
 
 func (s *followerSet) runTick() {
-	s.log.replicatedIndex = s.log.applied.Index
-	if s.lacksRows {
-		s.log.replicatedIndex = 0
-	}
+	s.leastMatchIndex = s.log.applied.Index
 	s.raft.VisitMatchIndexes(func(node model.NodeID, matchIndex uint64) {
-		s.log.replicatedIndex = min(s.log.replicatedIndex, matchIndex)
+		s.leastMatchIndex = min(s.leastMatchIndex, matchIndex)
 		if node == s.env.self {
 			return
 		}
 		f := s.get(node)
 		f.unresponsiveTicks++
+		f.matchIndex = matchIndex
 		f.isBehindLog = f.isBehindLog && matchIndex < s.log.memory.base.Index
 		f.ineligibleTicks = max(f.ineligibleTicks-1, 0)
 		f.isCaughtUp = f.isResponsive() && matchIndex >= s.previousCommitIndex
 		if f.laggingTicks++; f.isCaughtUp {
 			f.wasCaughtUp, f.laggingTicks = true, 0
-		}
-		if f.isCaughtUp || f.health == health.Avoided || f.unresponsiveTicks > snapshotTimeoutTicks {
-			f.needsEntriesAfterSnapshot = false
 		}
 		f.eligibleTicks++
 		f.healthyTicks++

@@ -24,18 +24,18 @@ import (
 
 type link struct{ from, to model.NodeID }
 
-// testDisk separates the log from the rows, so that each can be rolled back alone.
+// testDisk separates the log, the rows and the retained log, so that each can be rolled back alone.
 type testDisk struct {
-	log, rows *memstore.Disk
-	registry  MemoryRegistry
+	log, rows, retained *memstore.Disk
+	registry            MemoryRegistry
 }
 
 func newTestDisk() testDisk {
-	return testDisk{memstore.NewDisk(), memstore.NewDisk(), MemoryRegistry{}}
+	return testDisk{memstore.NewDisk(), memstore.NewDisk(), memstore.NewDisk(), MemoryRegistry{}}
 }
 
 func (d testDisk) clone() testDisk {
-	return testDisk{d.log.Clone(), d.rows.Clone(), maps.Clone(d.registry)}
+	return testDisk{d.log.Clone(), d.rows.Clone(), d.retained.Clone(), maps.Clone(d.registry)}
 }
 
 // testCluster is a discrete-event simulation of nodes with one Host each.
@@ -215,7 +215,8 @@ func (n *testNode) start() {
 	n.links = credit.NewLinks(n.context, c.config.Timers.Coordinator)
 	host, err := NewHost(Options{
 		Context: n.context, Cluster: c.config, Log: n.disk.log.NewHandle(diskOptions), Store: n.disk.rows.NewHandle(diskOptions),
-		Registry: n.disk.registry, History: new(nodehistory.State), NewStateMachine: n.newMachine, Override: n.override, Links: n.links,
+		RetainedLogs: n.disk.retained.NewHandle(diskOptions),
+		Registry:     n.disk.registry, History: new(nodehistory.State), NewStateMachine: n.newMachine, Override: n.override, Links: n.links,
 	})
 	require.NoError(c.t, err)
 	n.host = host
@@ -254,6 +255,7 @@ func (n *testNode) scheduleDiskCallback(callback func()) {
 func (n *testNode) crash() {
 	n.disk.log.Crash(n.cluster.random)
 	n.disk.rows.Crash(n.cluster.random)
+	n.disk.retained.Crash(n.cluster.random)
 	n.wakeTimer.Stop()
 	n.host, n.context, n.machines, n.inputs, n.isPaused = nil, nil, nil, nil, false
 }

@@ -230,7 +230,7 @@ func (h *Host) ChangeReplicas(shard model.ShardID, desired []model.NodeID) error
 func (h *Host) runTick() {
 	h.env.tickCount++
 	h.env.syncs.runTick(h.options.IsDiskStalled != nil && h.options.IsDiskStalled())
-	h.env.logShareBytes = maxNodeLogBytes / h.env.context.LoopCount / max(len(h.replicas.open), 1)
+	h.env.maxMemoryLogBytes = h.computeMaxMemoryLogBytes()
 	h.Flush()
 	h.env.isOccupied = h.env.hasSpareNodes() && slices.ContainsFunc(h.replicas.open, func(r *replica) bool { return r.driver.leadership != nil })
 	h.runRebuilds()
@@ -267,6 +267,16 @@ func (h *Host) startHandovers() {
 			leader.handovers.startHandover(plan)
 		}
 	}
+}
+
+func (h *Host) computeMaxMemoryLogBytes() int {
+	loopBytes, usedBytes := maxNodeLogBytes/h.env.context.LoopCount, 0
+	for _, r := range h.replicas.open {
+		usedBytes += r.log.memory.sizeBytes
+	}
+	// A busy replica may exceed its share while the others leave theirs unused.
+	replicaCount := max(len(h.replicas.open), 1)
+	return min(max(loopBytes/replicaCount, (loopBytes-usedBytes)/2), maxReplicaLogBytes)
 }
 
 func (h *Host) findSlot(shard model.ShardID) *slot {

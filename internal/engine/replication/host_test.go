@@ -48,11 +48,11 @@ func TestLogIsRetainedOnlyForLaggingReplicas(t *testing.T) {
 	c := newSettledCluster(t, 1, 3, 1)
 	c.getNode(3).crash()
 	c.runFor(time.Minute)
-	require.Greater(t, c.sumStats().MemoryLogBytes, uint64(2*maxApplyBytes))
+	require.Greater(t, c.sumStats().RetainedEntriesAppended, uint64(2*maxApplyBytes/entryOverheadBytes))
 	c.getNode(3).start()
 	c.requireConvergence()
 	require.Zero(t, c.sumStats().SnapshotsInstalled)
-	require.Zero(t, c.sumStats().MemoryLogBytes)
+	require.Zero(t, c.sumStats().MemoryLogBytes+c.sumStats().RetainedLogBytes)
 }
 
 func TestMemoryLogDiscardsToItsLimits(t *testing.T) {
@@ -60,9 +60,9 @@ func TestMemoryLogDiscardsToItsLimits(t *testing.T) {
 	for index := uint64(2); index <= 100; index++ {
 		log.appendEntries([]raftpb.Entry{{Term: 2, Index: index}})
 	}
-	log.discardPrefix(10, 90, 50*entryOverheadBytes)
+	log.discardPrefix(log.findExcessIndex(50 * entryOverheadBytes))
 	require.Equal(t, position{Term: 2, Index: 50}, log.base)
-	log.discardPrefix(10, 90, 0)
+	log.discardPrefix(90)
 	require.Equal(t, uint64(91), log.entries[0].Index)
 	require.Equal(t, 10*entryOverheadBytes, log.sizeBytes)
 }

@@ -69,7 +69,7 @@ func (t *leaderTransfer) advance() {
 		// The heartbeat lets the target apply all committed entries before it leads.
 		t.peers.sendHeartbeat(&raftpb.Message{
 			Type: raftpb.MsgHeartbeat, To: uint64(node), Term: t.log.getTerm(), Commit: t.log.getCommitIndex(),
-		}, t.log.replicatedIndex)
+		}, t.log)
 		t.peers.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow, To: uint64(node), Term: t.log.getTerm()})
 	})
 }

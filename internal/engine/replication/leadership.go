@@ -21,16 +21,17 @@ type leadership struct {
 	reconfiguration reconfiguration
 	handovers       handoverPlanner
 	rebuilder       rebuilder
-	snapshots       snapshotSender
+	holds           holdPlanner
+	snapshots       *snapshotSender
 	hasSubmitted    bool
 	// announcementCount is the number of turns of replica.announceBranchesInTurn.
 	announcementCount int
 }
 
 func newLeadership(
-	env *environment, node *raftnode.Node, log *replicaLog, peers *peerSet, applier *applier, scheduler *snapshotScheduler,
+	env *environment, node *raftnode.Node, log *replicaLog, peers *peerSet, applier *applier, snapshots *snapshotSender,
 ) *leadership {
-	l := &leadership{env: env, raft: node, log: log, peers: peers, applier: applier}
+	l := &leadership{env: env, raft: node, log: log, peers: peers, applier: applier, snapshots: snapshots}
 	l.proposals = proposalQueue{env: env, raft: node, log: log, peers: peers}
 	if pending := log.findPendingMembership(log.memory.getLastIndex()); pending != nil {
 		l.proposals.barrierIndex = pending.Position.Index
@@ -39,7 +40,7 @@ func newLeadership(
 	l.transfer = leaderTransfer{
 		env: env, raft: node, log: log, peers: peers, followers: &l.followers, streams: &l.streams, proposals: &l.proposals,
 	}
-	l.followers = followerSet{env: env, raft: node, log: log, lacksRows: !applier.hasRows, previousCommitIndex: log.getCommitIndex()}
+	l.followers = followerSet{env: env, raft: node, log: log, previousCommitIndex: log.getCommitIndex()}
 	l.followers.inheritSilences(peers.silences)
 	l.reconfiguration = reconfiguration{
 		self: env.self, log: log, followers: &l.followers, proposals: &l.proposals, getDamage: applier.getDamage,
@@ -51,9 +52,7 @@ func newLeadership(
 	l.rebuilder = rebuilder{
 		env: env, log: log, followers: &l.followers, reconfiguration: &l.reconfiguration, lastZoneCheckTick: env.tickCount,
 	}
-	l.snapshots = snapshotSender{
-		env: env, raft: node, log: log, peers: peers, applier: applier, followers: &l.followers, scheduler: scheduler,
-	}
+	l.holds = holdPlanner{leader: l}
 	return l
 }
 
@@ -71,9 +70,9 @@ func (l *leadership) isEveryCopyLost(override *Override) bool {
 		if !f.isResponsive() {
 			return !override.isLost(f.node) || f.unresponsiveTicks <= l.env.electionTicks
 		}
-		return f.damage != storage.DamageTotal && !f.isBehindLog
+		return f.damage != storage.DamageTotal && !f.isBehindLog || f.copy != copyProgress{}
 	}
-	return !l.applier.hasRows && l.followers.selectNodes(l.log.membership.listMembers(), mayHaveRows) == nil
+	return !l.applier.hasRows && l.applier.replay == nil && l.followers.selectNodes(l.log.membership.listMembers(), mayHaveRows) == nil
 }
 
 func (l *leadership) runTick() {
@@ -84,7 +83,7 @@ func (l *leadership) runTick() {
 	if !l.transfer.isActive() {
 		l.reconfiguration.proposeNextStep()
 	}
-	l.snapshots.repairFollowers()
+	l.snapshots.repairFollowers(&l.followers)
 	l.notifyFormerInitialNodes()
 }
 
@@ -104,10 +103,9 @@ func (l *leadership) finishFlush() {
 
 // resetFollower forgets which entries node holds.
 func (l *leadership) resetFollower(node model.NodeID) {
-	l.snapshots.cancel(node)
 	l.streams.remove(node)
 	member := l.followers.get(node)
-	*member = follower{node: node, unresponsiveTicks: member.unresponsiveTicks}
+	*member = follower{node: node, unresponsiveTicks: member.unresponsiveTicks, heldIndex: member.heldIndex, copyHeldIndex: member.copyHeldIndex}
 	l.raft.ResetProgress(node, l.log.membership.getChangeType(node))
 }
 

@@ -69,7 +69,7 @@ func TestReplicaWithoutRowsKeepsTheEntriesThatAMemberLacks(t *testing.T) {
 	c.isolateNode(lagging.id)
 	c.runFor(15 * time.Second)
 	require.Greater(t, follower.getFirstStatus().LastIndex, lastIndex+100)
-	require.LessOrEqual(t, follower.readStoredEntries()[0].Index, lastIndex+1)
+	require.LessOrEqual(t, follower.host.findReplica(0).log.retained.GetBaseIndex(), lastIndex)
 }
 
 func TestShardWithoutAnyRowsKeepsAndRelocatesAllEntries(t *testing.T) {

@@ -16,8 +16,6 @@ type memoryLog struct {
 	base      position // precedes entries[0]; always committed
 	entries   []raftpb.Entry
 	sizeBytes int
-	// discardedBytes is the total that discardPrefix has dropped.
-	discardedBytes int
 	// lastAppended is the last entry of the latest appendEntries, or zero. It saves most readers of a term a cache miss.
 	lastAppended position
 	// termStartIndex, unless lastAppended is zero, is an index from which all entries have its term.
@@ -58,17 +56,23 @@ func (l *memoryLog) appendEntries(entries []raftpb.Entry) {
 	l.entries = append(l.entries[:keptCount], entries...)
 }
 
-// discardPrefix drops the entries through minIndex, then more while the log exceeds
-// maxBytes, but none after maxIndex. It invalidates the results of getEntriesAfter.
-func (l *memoryLog) discardPrefix(minIndex, maxIndex uint64, maxBytes int) {
-	discardedCount := 0
-	for l.base.Index < maxIndex && (l.base.Index < minIndex || l.sizeBytes > maxBytes) {
-		entry := &l.entries[discardedCount]
-		l.base = getEntryPosition(entry)
-		l.sizeBytes -= getEntryBytes(entry)
-		l.discardedBytes += getEntryBytes(entry)
-		discardedCount++
+// findExcessIndex returns the last of the oldest entries without which the log has at most maxBytes, or the base.
+func (l *memoryLog) findExcessIndex(maxBytes int) uint64 {
+	count := 0
+	for excessBytes := l.sizeBytes - maxBytes; excessBytes > 0; count++ {
+		excessBytes -= getEntryBytes(&l.entries[count])
 	}
+	return l.base.Index + uint64(count)
+}
+
+// discardPrefix drops the entries through index. It invalidates the results of getEntriesAfter.
+func (l *memoryLog) discardPrefix(index uint64) {
+	if index <= l.base.Index {
+		return
+	}
+	discardedCount := int(index - l.base.Index)
+	l.base = getEntryPosition(&l.entries[discardedCount-1])
+	l.sizeBytes -= sumEntryBytes(l.entries[:discardedCount])
 	kept := l.entries[discardedCount:]
 	if len(kept) > 2*discardedCount {
 		clear(l.entries[:discardedCount])
@@ -92,6 +96,17 @@ func sumEntryBytes(entries []raftpb.Entry) (sizeBytes int) {
 		sizeBytes += getEntryBytes(&entries[index])
 	}
 	return sizeBytes
+}
+
+// limitEntries returns the longest prefix of entries with at most maxBytes, or else the first entry.
+func limitEntries(entries []raftpb.Entry, maxBytes int) []raftpb.Entry {
+	count := 0
+	for ; count < len(entries); count++ {
+		if maxBytes -= getEntryBytes(&entries[count]); maxBytes < 0 && count > 0 {
+			break
+		}
+	}
+	return entries[:count:count]
 }
 
 func (l *memoryLog) getTerm(index uint64) (uint64, error) {

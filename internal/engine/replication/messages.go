@@ -211,6 +211,7 @@ type snapshotChunk struct {
 	Cookie   uint64
 	Transfer uint64
 	Sequence uint64
+	Index    uint64 // see copyProgress
 	Type     chunkType
 	Data     []byte
 }
@@ -223,6 +224,7 @@ func (m *snapshotChunk) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.Cookie)
 	codec.Fixed64(c, &m.Transfer)
 	codec.Int(c, &m.Sequence)
+	codec.Int(c, &m.Index)
 	codec.Int(c, &m.Type)
 	codec.Bytes(c, &m.Data)
 }

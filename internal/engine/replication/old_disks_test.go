@@ -58,6 +58,7 @@ func TestAcceptedDataLossContinuesFromALaggingCopy(t *testing.T) {
 			c.isLoadStopped = true
 			c.runFor(time.Second)
 			expected := c.getNode(3).machines[0].state
+			c.disableRetainedLogs()
 			c.getNode(3).crash()
 			c.isLoadStopped = false
 			c.runFor(2 * time.Minute) // truncates the other logs beyond that of node 3

@@ -24,7 +24,7 @@ const (
 	snapshotClosed
 )
 
-// outgoingSnapshot sends a leader's applied state to one follower, one chunk at a time.
+// outgoingSnapshot sends a replica's applied state to one member, one chunk at a time.
 // A chunk has as many bytes as the link has credit for. The receiver's disk scheduler delays the replies.
 type outgoingSnapshot struct {
 	sender   *snapshotSender
@@ -39,7 +39,6 @@ type outgoingSnapshot struct {
 	// These are set together once the receiver has accepted the offer, so they describe one applied index.
 	export storage.Export
 	index  uint64
-	budget snapshotWriteBudget
 	// unsent is the rest of the metadata or of a chunk of export. Its end has unsentType.
 	unsent     []byte
 	unsentType chunkType
@@ -59,11 +58,19 @@ func (t *outgoingSnapshot) runTick() {
 
 // isReceiverDown allows for the installation, during which a receiver answers no heartbeats.
 func (t *outgoingSnapshot) isReceiverDown() bool {
-	maxTicks := t.sender.env.electionTicks
+	leader, maxTicks := t.sender.driver.leadership, t.sender.env.electionTicks
+	if leader == nil {
+		return t.phase == snapshotAwaitingReply && t.idleTicks > t.sender.env.syncs.stallTicks
+	}
 	if t.chunk.Type == chunkLastRows {
 		maxTicks = t.sender.env.syncs.stallTicks
 	}
-	return t.sender.followers.get(t.receiver.node).unresponsiveTicks > maxTicks
+	return leader.followers.get(t.receiver.node).unresponsiveTicks > maxTicks
+}
+
+func (t *outgoingSnapshot) sendOffer() {
+	t.chunk.Index = t.sender.driver.log.applied.Index
+	t.sendNextChunk(chunkOffer, nil)
 }
 
 func (t *outgoingSnapshot) sendNextChunk(nextType chunkType, data []byte) {
@@ -75,7 +82,7 @@ func (t *outgoingSnapshot) sendNextChunk(nextType chunkType, data []byte) {
 }
 
 func (t *outgoingSnapshot) sendChunk() {
-	env, route := t.sender.env, wire.Route(t.sender.log.state.shard)
+	env, route := t.sender.env, wire.Route(t.sender.driver.log.state.shard)
 	t.chunk.Cookie = t.receiver.outgoingCookie
 	env.stats.SnapshotBytesSent += uint64(env.context.SendOnLane(t.receiver.node, wire.LaneBulk, route, &t.chunk))
 }
@@ -91,9 +98,6 @@ func (t *outgoingSnapshot) handleReply(reply *snapshotReply) {
 	default:
 		if t.piece.ByteCount > 0 {
 			t.credit.Acknowledge(t.piece, credit.Sample{ByteCount: t.piece.ByteCount, InputDelay: reply.Delay})
-			if t.chunk.Type != chunkMetadata {
-				t.budget.recordProgress(t.piece.ByteCount, t.export.EstimateBytes())
-			}
 			t.piece = credit.Piece{}
 		}
 		t.readNextChunk()
@@ -111,9 +115,9 @@ func (t *outgoingSnapshot) sendUnsent() {
 }
 
 func (t *outgoingSnapshot) readNextChunk() {
-	if source := t.sender.applier; t.export == nil {
-		t.index, t.unsent, t.unsentType = t.sender.log.applied.Index, source.saveMachine(), chunkMetadata
-		t.export, t.budget = source.rows.OpenExport(), newSnapshotWriteBudget(t.sender.log, t.sender.env.tickCount)
+	if source := t.sender.driver.applier; t.export == nil {
+		t.index, t.unsent, t.unsentType = source.log.applied.Index, source.saveMachine(source.log.applied, source.log.membership), chunkMetadata
+		t.export = source.rows.OpenExport()
 	}
 	if len(t.unsent) > 0 {
 		t.sendUnsent()

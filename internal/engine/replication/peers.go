@@ -144,13 +144,13 @@ func (p *peerSet) sendToAll(nodes []model.NodeID, message *raftpb.Message) {
 	}
 }
 
-func (p *peerSet) sendHeartbeat(message *raftpb.Message, replicatedIndex uint64) {
+func (p *peerSet) sendHeartbeat(message *raftpb.Message, log *replicaLog) {
 	setSendTime(message, p.env.context.Now())
-	p.env.outbound.Heartbeat = heartbeatFields{ReplicatedIndex: replicatedIndex, AbsentVoter: p.absentVoter, Silences: p.silences}
+	p.env.outbound.Heartbeat = heartbeatFields{ReplicatedIndex: log.replicatedIndex, Holds: log.holds, AbsentVoter: p.absentVoter, Silences: p.silences}
 	p.sendRaftMessage(message)
 }
 
-func (p *peerSet) sendHeartbeatResponse(message *raftpb.Message, acceptsLeadership bool, damage storage.Damage) {
-	p.env.outbound.Heartbeat = heartbeatFields{AcceptsLeadership: acceptsLeadership, IsOccupied: p.env.isOccupied, Damage: damage, Health: p.env.health}
+func (p *peerSet) sendHeartbeatResponse(message *raftpb.Message, acceptsLeadership bool, damage storage.Damage, progress copyProgress) {
+	p.env.outbound.Heartbeat = heartbeatFields{AcceptsLeadership: acceptsLeadership, IsOccupied: p.env.isOccupied, Damage: damage, Copy: progress, Health: p.env.health}
 	p.sendRaftMessage(message)
 }

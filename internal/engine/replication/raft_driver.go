@@ -10,6 +10,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
+	"github.com/edgechase/edgechase/internal/storage"
 )
 
 // raftDriver passes peers' messages to Raft, and distributes the work that Raft returns.
@@ -21,7 +22,8 @@ type raftDriver struct {
 	applier         *applier
 	election        *election
 	recovery        *recovery
-	snapshots       *snapshotScheduler
+	snapshots       *snapshotSender
+	getCopyProgress func() copyProgress
 	learnMembership func(committed *membership) // may stop the driver
 
 	// leadership is nil unless the last handled Ready made this replica the leader.
@@ -67,7 +69,7 @@ func (d *raftDriver) stopLeading() {
 	if d.leadership == nil {
 		return
 	}
-	d.leadership.snapshots.cancelAll()
+	d.snapshots.cancelOffers()
 	d.leadership.streams.removeAll()
 	d.leadership, d.confirmations = nil, confirmationQueue{}
 	d.earlierLeases.assumeRenewal()
@@ -104,6 +106,9 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 		}
 		isAdmitted = !d.log.isExcludedFromQuorum(message)
 		d.returnCredit(message, received.Receipt)
+		if stream := d.findSearchingStream(message); stream != nil && isAdmitted {
+			isAdmitted = stream.handleSearchResponse(message)
+		}
 	case raftpb.MsgApp:
 		d.earlierLeases.assumeRenewal()
 		d.election.recordLeaderContact(message.Term)
@@ -113,7 +118,9 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 	case raftpb.MsgHeartbeat:
 		d.earlierLeases.assumeRenewal()
 		d.election.recordLeaderContact(message.Term)
-		d.log.replicatedIndex = heartbeat.ReplicatedIndex
+		if message.Term >= d.log.getTerm() {
+			d.log.replicatedIndex, d.log.holds = heartbeat.ReplicatedIndex, heartbeat.Holds
+		}
 		d.peers.absentVoter, d.peers.silences = heartbeat.AbsentVoter, append(d.peers.silences[:0], heartbeat.Silences...)
 	case raftpb.MsgHeartbeatResp:
 		sendTime := takeSendTime(message)
@@ -124,6 +131,9 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 			d.confirmations.recordResponse(model.NodeID(message.From), sendTime)
 			isAdmitted = d.leadership.followers.handleHeartbeatResponse(model.NodeID(message.From), sendTime, heartbeat) &&
 				!d.leadership.repeatProbe(model.NodeID(message.From))
+		}
+		if stream := d.findSearchingStream(message); stream != nil && isAdmitted {
+			stream.repeatSearchProbe()
 		}
 	default:
 		// A vote that arrives after the election was not in its quorum, and its remainder may be that of this leader's own lease.
@@ -142,6 +152,14 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 	if received.isUrgent {
 		d.env.context.NeedsEarlyFlush = true
 	}
+}
+
+// findSearchingStream returns the stream to the sender of response if that has a logSearch in the term of response, or nil.
+func (d *raftDriver) findSearchingStream(response *raftpb.Message) *appendStream {
+	if d.leadership == nil || response.Term != d.log.getTerm() {
+		return nil
+	}
+	return d.leadership.streams.findSearching(model.NodeID(response.From))
 }
 
 // flush does all work that Raft has for the replica. The replica may be closed afterwards.
@@ -193,6 +211,7 @@ func (d *raftDriver) handleReady(ready *raft.Ready) {
 		switch message := &ready.Messages[index]; {
 		case message.Type == raftpb.MsgStorageAppend:
 			d.log.appendEntries(message.Entries, hasNewVote)
+			d.applier.appendedBytes += sumEntryBytes(message.Entries[:storage.CountEntriesBelow(message.Entries, hardState.Commit+1)])
 			if d.leadership != nil && len(message.Entries) > 0 {
 				d.leadership.streams.get(d.env.self).recordAppend(credit.Foreground, message.Entries)
 			}
@@ -259,16 +278,15 @@ func (d *raftDriver) sendMessage(message *raftpb.Message) {
 			leader.streams.get(model.NodeID(message.To)).sendEmptyAppend(message)
 		}
 	case raftpb.MsgSnap:
-		if leader != nil {
-			leader.followers.get(model.NodeID(message.To)).isBehindLog = true
-			leader.snapshots.enqueue(model.NodeID(message.To))
+		if leader != nil && d.log.membership.hasMember(model.NodeID(message.To)) {
+			leader.streams.get(model.NodeID(message.To)).startSearch()
 		}
 	case raftpb.MsgHeartbeat:
 		if leader != nil {
-			d.peers.sendHeartbeat(message, d.log.replicatedIndex)
+			d.peers.sendHeartbeat(message, d.log)
 		}
 	case raftpb.MsgHeartbeatResp:
-		d.peers.sendHeartbeatResponse(message, d.election.acceptsLeadership(), d.applier.getDamage())
+		d.peers.sendHeartbeatResponse(message, d.election.acceptsLeadership(), d.applier.getDamage(), d.getCopyProgress())
 	default:
 		d.peers.sendRaftMessage(message)
 	}

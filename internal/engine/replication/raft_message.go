@@ -30,24 +30,29 @@ func takeSendTime(response *raftpb.Message) time.Duration {
 
 // heartbeatFields is what this package adds to a heartbeat and its response.
 type heartbeatFields struct {
-	// ReplicatedIndex, from the leader, is held by all members.
+	// ReplicatedIndex and Holds are those of the leader's replicaLog.
 	ReplicatedIndex uint64
+	Holds           []memberHold
 	AbsentVoter     model.NodeID // see peerSet.absentVoter
 	Silences        []silence
 	// The remaining fields describe the follower.
 	AcceptsLeadership bool
 	IsOccupied        bool
 	Damage            storage.Damage
+	Copy              copyProgress
 	Health            health.Level
 }
 
 func (f *heartbeatFields) Code(c *codec.Codec) {
 	codec.Int(c, &f.ReplicatedIndex)
+	codec.Slice(c, &f.Holds, codec.Struct[memberHold])
 	codec.Int(c, &f.AbsentVoter)
 	codec.ReusedSlice(c, &f.Silences, codec.Struct)
 	codec.Bool(c, &f.AcceptsLeadership)
 	codec.Bool(c, &f.IsOccupied)
 	codec.Int(c, &f.Damage)
+	codec.Int(c, &f.Copy.Index)
+	codec.Int(c, &f.Copy.Sender)
 	codec.Int(c, &f.Health)
 }
 

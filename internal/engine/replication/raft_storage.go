@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"math"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -22,18 +24,10 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]raftpb.Entry, error)
 	if low <= s.log.memory.base.Index {
 		return nil, raft.ErrCompacted
 	}
-	entries := s.log.memory.getEntriesAfter(low - 1)[:high-low]
-	entryCount, sizeBytes := 0, uint64(0)
-	for ; entryCount < len(entries); entryCount++ {
-		sizeBytes += uint64(getEntryBytes(&entries[entryCount]))
-		if sizeBytes > maxBytes && entryCount > 0 {
-			break
-		}
-	}
-	return entries[:entryCount:entryCount], nil
+	return limitEntries(s.log.memory.getEntriesAfter(low - 1)[:high-low], int(min(maxBytes, math.MaxInt))), nil
 }
 
-// Snapshot only makes the library emit a MsgSnap, which starts an outgoingSnapshot.
+// Snapshot only makes the library emit a MsgSnap, which starts a logSearch.
 func (s raftStorage) Snapshot() (raftpb.Snapshot, error) {
 	applied := s.log.applied
 	return raftpb.Snapshot{Metadata: raftpb.SnapshotMetadata{Index: applied.Index, Term: applied.Term}}, nil

@@ -82,7 +82,7 @@ func (f *faultInjector) damageDisk(node *testNode) {
 	f.crashNode(node)
 	choices := []testDisk{
 		replacement, replacement,
-		{replacement.log, node.disk.rows, node.disk.registry}, {node.disk.log, replacement.rows, node.disk.registry},
+		{replacement.log, node.disk.rows, node.disk.retained, node.disk.registry}, {node.disk.log, replacement.rows, replacement.retained, node.disk.registry},
 	}
 	node.restartWithDisk(choices[f.random.IntN(len(choices))].clone())
 	f.damagedNode = node
@@ -236,6 +236,35 @@ func runSeeds(t *testing.T, runSeed func(t *testing.T, seed uint64)) {
 
 func TestRandomFaults(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) { runRandomFaults(t, seed) })
+}
+
+// Long outages and slow copies meet the faults of the retained log.
+func TestRandomRetainedLogFaults(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		f := newFaultInjector(t, seed)
+		f.bulkByteDelay = time.Duration(seed%2) * 5 * time.Millisecond
+		f.diskFaults = append(f.diskFaults,
+			func(node *testNode) {
+				f.crashNode(node)
+				f.runFor(f.drawDuration(8 * time.Second))
+			},
+			func(node *testNode) {
+				f.isolateNode(node.id)
+				f.runFor(f.drawDuration(8 * time.Second))
+			},
+			func(node *testNode) {
+				for shard := range model.ShardID(len(f.shards)) {
+					node.disk.retained.DamageRetainedLog(shard, f.random)
+				}
+			},
+			func(node *testNode) { node.disk.retained.IsNearlyFull = f.random.IntN(3) == 0 },
+		)
+		f.runFaults(50)
+		f.bulkByteDelay = 0
+		f.requireConvergence()
+		require.False(t, f.hasDefects(), f.formatStatuses())
+		require.Zero(t, f.sumStats().RetainedLogBytes)
+	})
 }
 
 func TestRandomCleanStops(t *testing.T) {

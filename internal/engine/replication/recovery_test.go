@@ -15,8 +15,12 @@ func TestDamagedFollowerDoesNotElectAStaleReplica(t *testing.T) {
 	damages := map[string]func(current, backup testDisk) testDisk{
 		"empty disk": func(testDisk, testDisk) testDisk { return newTestDisk() },
 		"old disk":   func(_, backup testDisk) testDisk { return backup },
-		"old log":    func(current, backup testDisk) testDisk { return testDisk{backup.log, current.rows, current.registry} },
-		"old rows":   func(current, backup testDisk) testDisk { return testDisk{current.log, backup.rows, current.registry} },
+		"old log": func(current, backup testDisk) testDisk {
+			return testDisk{backup.log, current.rows, current.retained, current.registry}
+		},
+		"old rows": func(current, backup testDisk) testDisk {
+			return testDisk{current.log, backup.rows, current.retained, current.registry}
+		},
 	}
 	for name, damageDisk := range damages {
 		t.Run(name, func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
+	"github.com/edgechase/edgechase/internal/engine/replication/retention"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
@@ -46,6 +47,7 @@ type replica struct {
 	election     election
 	recovery     recovery
 	checkpointer checkpointer
+	sender       snapshotSender
 	receiver     snapshotReceiver
 	issuer       tokenIssuer
 }
@@ -55,6 +57,7 @@ type replicaDependencies struct {
 	env             *environment
 	options         *Options
 	state           *durableState
+	retained        *retention.Log
 	rows            storage.Replica
 	replicas        *replicaSet
 	snapshots       *snapshotScheduler
@@ -68,12 +71,13 @@ func newReplica(given replicaDependencies) *replica {
 	r.history = given.history
 	log, peers := &r.log, &r.peers
 	r.raft = raftnode.New(env.self, raftStorage{log}, r.markTouched)
-	r.log = replicaLog{state: given.state}
+	r.log = replicaLog{state: given.state, retained: given.retained}
+	given.retained.Attach(log)
 	r.peers = peerSet{env: env, history: given.history, state: given.state, incarnation: env.generateID(), round: roundRevoke}
 	r.peers.removal = unconfirmedRemoval{log: log}
 	r.driver = raftDriver{
 		env: env, raft: r.raft, log: log, peers: peers, applier: &r.applier, election: &r.election, recovery: &r.recovery,
-		snapshots: given.snapshots, learnMembership: given.learnMembership, earlierLeases: leaseBound{env: env},
+		snapshots: &r.sender, getCopyProgress: r.getCopyProgress, learnMembership: given.learnMembership, earlierLeases: leaseBound{env: env},
 	}
 	r.applier = applier{env: env, log: log, rows: given.rows, onMembership: r.driver.applyMembership, onResume: r.markTouched}
 	r.election = election{
@@ -85,6 +89,7 @@ func newReplica(given replicaDependencies) *replica {
 		override: r.override, registry: given.options.Registry, onAdmitted: r.joinGroup, history: given.history,
 	}
 	r.checkpointer = checkpointer{env: env, log: log, applier: &r.applier}
+	r.sender = snapshotSender{env: env, driver: &r.driver, scheduler: given.snapshots}
 	r.receiver = snapshotReceiver{env: env, shard: given.state.shard, scheduler: given.snapshots, rows: given.rows, target: r}
 	r.issuer = tokenIssuer{env: env, log: log, peers: peers, stopReplica: r.stopIfRecovered}
 	r.applier.machine = given.options.NewStateMachine(given.state.shard, group{&r.driver, given.options.Registry}, given.rows)
@@ -127,13 +132,29 @@ func (r *replica) joinGroup(hasLeader bool) {
 }
 
 func (r *replica) isFollowing(node model.NodeID) bool {
-	return r.phase == replicaRunning && r.election.leader == node && r.env.syncs.isComplete(r.recovery.admissionSync)
+	return r.canImport() && r.election.leader == node
+}
+
+func (r *replica) canImport() bool {
+	return r.phase == replicaRunning && r.driver.leadership == nil && r.applier.replay == nil && r.env.syncs.isComplete(r.recovery.admissionSync)
+}
+
+func (r *replica) getCopyProgress() copyProgress {
+	if replay := r.applier.replay; replay != nil {
+		return copyProgress{Index: replay.applied.Index, Sender: r.env.self}
+	}
+	return r.receiver.getProgress()
+}
+
+// isInRetainedLog reports whether the entries after index have left the memory, but can be read.
+func (r *replica) isInRetainedLog(index uint64) bool {
+	return r.log.retained.GetBaseIndex() <= index && index < r.log.memory.base.Index
 }
 
 // beginInstall accepts a position that the replica already holds only to replace damaged rows.
 func (r *replica) beginInstall(received position) (isAccepted bool) {
 	r.driver.flush()
-	isInLog := r.log.memory.hasPosition(received)
+	isInLog := r.log.memory.hasPosition(received) || r.isInRetainedLog(received.Index)
 	isNew := !isInLog && received.Index > r.log.getCommitIndex()
 	// The log on disk may start after received. A crash before the next checkpoint then leaves the replica without rows.
 	isRepair := isInLog && r.applier.getDamage() != storage.DamageNone
@@ -141,7 +162,7 @@ func (r *replica) beginInstall(received position) (isAccepted bool) {
 		return false
 	}
 	r.changePhase(replicaRunning, replicaInstalling)
-	r.driver.stop()
+	r.stopRaft()
 	return true
 }
 
@@ -153,10 +174,17 @@ func (r *replica) finishInstall(received *checkpoint) {
 		r.env.context.Logger.Error("cannot load the received snapshot", "shard", r.log.state.shard, "error", err)
 	}
 	r.env.stats.SnapshotsInstalled++
+	r.checkpointer.recordDurable(received.applied)
+	if received.applied.Index < r.log.memory.base.Index {
+		if r.applier.hasRows {
+			r.startReplay(received)
+		}
+		r.driver.start()
+		return
+	}
 	r.log.moveTo(received.applied, received.membership)
 	r.peers.adoptBranches(received.branches)
 	r.log.discardUnusableEntries()
-	r.checkpointer.recordDurable(received.applied)
 	r.recovery.checkCatchUp()
 	r.driver.start()
 	r.learnMembership(&received.membership)
@@ -168,16 +196,22 @@ func (r *replica) stopIfRecovered() (isStopped bool) {
 		return false
 	}
 	r.changePhase(replicaRunning, replicaStopped)
-	r.driver.stop()
+	r.stopRaft()
 	r.receiver.abort()
 	return true
+}
+
+// stopRaft also ends the exports, which must not outlast the rows.
+func (r *replica) stopRaft() {
+	r.driver.stop()
+	r.sender.cancelAll()
 }
 
 func (r *replica) close() {
 	assertInvariant(r.phase != replicaClosed, "a replica is closed once")
 	r.phase = replicaClosed
 	r.env.workingSets[r.log.state.shard] = nil
-	r.driver.stop()
+	r.stopRaft()
 	r.receiver.abort()
 	r.peers.isClosed = true
 	r.applier.close()
@@ -210,12 +244,13 @@ func (r *replica) runTick() {
 	r.recordPeerFingerprints()
 	leader := r.driver.leadership
 	if leader == nil {
-		r.checkpointer.trimMemoryLog(false, r.receiver.isActive())
+		r.checkpointer.trimMemoryLog()
 		r.election.runTick()
 		return
 	}
 	leader.followers.runTick()
-	r.checkpointer.trimMemoryLog(leader.snapshots.isSending(), false)
+	leader.holds.runTick()
+	r.checkpointer.trimMemoryLog()
 	if !leader.canContinue() {
 		r.driver.stepDown()
 		return
@@ -273,6 +308,7 @@ func (r *replica) handleReport(sender *peer, message *report) {
 // must flush first, so that no message meant for that incarnation is sent to the new one.
 func (r *replica) replaceIncarnation(remote *peer, incarnation uint64) {
 	r.peers.replaceIncarnation(remote, incarnation)
+	r.sender.cancel(remote.node)
 	if leader := r.driver.leadership; leader != nil && r.log.membership.hasMember(remote.node) {
 		leader.resetFollower(remote.node)
 	}

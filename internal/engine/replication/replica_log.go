@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/retention"
+	"github.com/edgechase/edgechase/internal/storage"
 )
 
 // replicaLog is a replica's Raft log, in memory and on disk, with the memberships that its entries define.
@@ -14,14 +16,18 @@ import (
 type replicaLog struct {
 	state  *durableState
 	memory memoryLog
+	// retained has entries through memory.base, while a hold needs them.
+	retained *retention.Log
 
 	applied position
 	// membership is the one as of applied. Only a replica without rows, which has lost that one, uses a newer one.
 	membership membership
 	// pendingMemberships has one element for each membership entry after applied, oldest first.
 	pendingMemberships []membership
-	// replicatedIndex is held by all members, according to a leader with rows.
+	// replicatedIndex is held by all members that are caught up, and holds has what the others need.
+	// Both are from the last leader. They are zero before its first heartbeat, and if it has no rows.
 	replicatedIndex uint64
+	holds           []memberHold
 	// hasUnusableEntries means that the entries on disk do not continue memory.base. They stay there
 	// until the replica joins its group or the log is near its size limit.
 	hasUnusableEntries bool
@@ -29,6 +35,11 @@ type replicaLog struct {
 	detachedEntries []raftpb.Entry
 	// recoveredBytes is the size of the entries at start-up.
 	recoveredBytes int
+}
+
+// GetEntries implements retention.Memory.
+func (l *replicaLog) GetEntries() (history uint64, entries storage.LogRange) {
+	return computeWatermarkKey(l.state.history, nil), storage.LogRange{Base: storage.LogPosition(l.memory.base), Entries: l.memory.entries}
 }
 
 func (l *replicaLog) getTerm() uint64 { return l.state.hardState.Term }
@@ -63,7 +74,7 @@ func (l *replicaLog) addAcknowledgedTerm(response *raftpb.Message) {
 	}
 }
 
-// isForeignAcknowledgment reports whether response acknowledges an entry that this log lacks. One before memory.base leads to a snapshot.
+// isForeignAcknowledgment reports whether response acknowledges an entry that this log lacks. One before memory.base is left to a logSearch.
 func (l *replicaLog) isForeignAcknowledgment(response *raftpb.Message) bool {
 	return response.LogTerm != 0 && !response.Reject && response.Term == l.getTerm() && response.Index >= l.memory.base.Index &&
 		!l.memory.hasPosition(position{Term: response.LogTerm, Index: response.Index})

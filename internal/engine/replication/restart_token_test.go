@@ -89,7 +89,7 @@ func TestTokenIsRefusedForAnotherLog(t *testing.T) {
 		"empty disk": func(*testCluster, testDisk, testDisk) testDisk { return newTestDisk() },
 		"old disk":   func(_ *testCluster, _, backup testDisk) testDisk { return backup },
 		"old log": func(_ *testCluster, current, backup testDisk) testDisk {
-			return testDisk{backup.log, current.rows, current.registry}
+			return testDisk{backup.log, current.rows, current.retained, current.registry}
 		},
 		"damaged log": func(c *testCluster, current, _ testDisk) testDisk {
 			current.log.DamageLog(0, c.random)

@@ -107,7 +107,7 @@ func (r *replica) applyProvenEntries(request *rebaseRequest) (last position) {
 
 func (r *replica) rebaseRows(request *rebaseRequest) {
 	r.changePhase(replicaRunning, replicaInstalling)
-	r.driver.stop()
+	r.stopRaft()
 	r.receiver.abort()
 	last := r.applyProvenEntries(request)
 	r.env.context.Logger.Warn("accepted a loss of data; acknowledged commits may be undone",

@@ -17,6 +17,7 @@ func (c *testCluster) restartAllWithAcceptedLoss() {
 
 func TestAcceptedLossContinuesALeaderWithoutRowsOrQuorum(t *testing.T) {
 	c := newCheckpointedCluster(t, 3, 1)
+	c.disableRetainedLogs()
 	c.getNode(3).crash()
 	c.runFor(2 * time.Minute) // truncates the other logs beyond that of node 3
 	c.restartAfter(deleteRows, 1)
@@ -29,6 +30,7 @@ func TestAcceptedLossContinuesALeaderWithoutRowsOrQuorum(t *testing.T) {
 // The former leader's log ends with committed entries beyond its stored commit index, and then with entries that were replaced.
 func TestRebaseAppliesExactlyTheCommittedEntries(t *testing.T) {
 	c := newCheckpointedCluster(t, 3, 1)
+	c.disableRetainedLogs()
 	c.isolateNode(1)
 	c.runFor(400 * time.Millisecond)
 	isolated := c.getNode(1).getFirstStatus()

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/retention"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
@@ -19,9 +20,10 @@ type slot struct {
 	snapshots *snapshotScheduler
 	shard     model.ShardID
 
-	state   durableState
-	replica *replica        // nil if this node is not a member
-	rows    storage.Replica // nil until first used
+	state    durableState
+	retained *retention.Log
+	replica  *replica        // nil if this node is not a member
+	rows     storage.Replica // nil until first used
 	// isDestroying delays a new replica, whose rows the pending storage.Replica.Destroy would remove.
 	isDestroying bool
 	// adoptionExpiryTick is in the future while the slot has no data, and a peer has recently shown data of its history.
@@ -38,7 +40,11 @@ func (s *slot) load() error {
 	if err := s.state.load(encoded); err != nil {
 		return fmt.Errorf("decode log state: %w", err)
 	}
+	s.retained = retention.NewLog(retention.Options{
+		Shard: s.shard, Stored: s.options.RetainedLogs.OpenRetainedLog(s.shard), Logger: s.env.context.Logger, Stats: &s.env.retentionStats,
+	})
 	if len(encoded) == 0 && !s.isMember() {
+		s.retained.Detach()
 		return nil
 	}
 	return s.openReplica(entries)
@@ -82,7 +88,7 @@ func (s *slot) openReplica(entries []raftpb.Entry) error {
 		return err
 	}
 	s.replica = newReplica(replicaDependencies{
-		env: s.env, options: s.options, state: &s.state, rows: s.rows, history: s,
+		env: s.env, options: s.options, state: &s.state, retained: s.retained, rows: s.rows, history: s,
 		replicas: s.replicas, snapshots: s.snapshots, learnMembership: s.learnMembership,
 	})
 	s.replicas.open = append(s.replicas.open, s.replica)
@@ -99,6 +105,7 @@ func (s *slot) destroyReplica() {
 		s.replicas.open = slices.DeleteFunc(s.replicas.open, func(other *replica) bool { return other == r })
 	}
 	s.state.forgetEntries()
+	s.retained.Detach()
 	s.isDestroying = true
 	s.rows.Destroy(func() { s.isDestroying = false })
 }

@@ -8,10 +8,15 @@ import (
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
+// maxOrphanIdleTicks without a chunk end a transfer whose sender no longer leads. The leader starts no other meanwhile.
+const maxOrphanIdleTicks = 20
+
 // snapshotTarget is the replica into which a snapshotReceiver installs.
 type snapshotTarget interface {
-	// isFollowing reports whether Raft runs with node as its leader, and the replica's admission is durable. A snapshot
-	// is acknowledged without a log sync, so a learner could otherwise be promoted while its disk still records a loss.
+	// canImport reports whether Raft runs as a follower, and the replica's admission is durable. A snapshot is
+	// acknowledged without a log sync, so a learner could otherwise be promoted while its disk still records a loss.
+	canImport() bool
+	// isFollowing is canImport with node as the leader.
 	isFollowing(node model.NodeID) bool
 	// beginInstall stops all use of the rows if it returns true. It may close the replica.
 	beginInstall(received position) (isAccepted bool)
@@ -25,6 +30,7 @@ type snapshotTarget interface {
 type incomingSnapshot struct {
 	sender      model.NodeID
 	transfer    uint64
+	index       uint64        // see copyProgress
 	sequence    uint64        // of the last chunk received
 	arrivalTime time.Duration // of that chunk
 	metadata    []byte
@@ -48,10 +54,17 @@ type snapshotReceiver struct {
 
 func (r *snapshotReceiver) isActive() bool { return r.current != nil }
 
+func (r *snapshotReceiver) getProgress() copyProgress {
+	if r.current == nil {
+		return copyProgress{}
+	}
+	return copyProgress{Index: r.current.index, Sender: r.current.sender}
+}
+
 func (r *snapshotReceiver) handleChunk(sender *peer, chunk *snapshotChunk) {
 	isCookieValid := chunk.Cookie == sender.incomingCookie
 	if isCookieValid && chunk.Type == chunkOffer {
-		r.acceptOffer(sender.node, chunk.Transfer)
+		r.acceptOffer(sender.node, chunk)
 	}
 	switch incoming := r.current; {
 	case !isCookieValid || incoming == nil || incoming.transfer != chunk.Transfer || chunk.Sequence > incoming.sequence+1:
@@ -64,11 +77,11 @@ func (r *snapshotReceiver) handleChunk(sender *peer, chunk *snapshotChunk) {
 	}
 }
 
-func (r *snapshotReceiver) acceptOffer(sender model.NodeID, transfer uint64) {
-	if !r.target.isFollowing(sender) || r.isActive() && r.current.transfer == transfer {
+func (r *snapshotReceiver) acceptOffer(sender model.NodeID, offer *snapshotChunk) {
+	if !r.target.isFollowing(sender) || r.isActive() && r.current.transfer == offer.Transfer {
 		return
 	}
-	r.openImport(&incomingSnapshot{sender: sender, transfer: transfer, arrivalTime: r.env.context.Now()})
+	r.openImport(&incomingSnapshot{sender: sender, transfer: offer.Transfer, index: offer.Index, arrivalTime: r.env.context.Now()})
 }
 
 // openImport replaces any current snapshot by incoming, unless the Host is at its limit.
@@ -168,7 +181,8 @@ func (r *snapshotReceiver) rejectMalformed(err error) {
 func (r *snapshotReceiver) runTick() {
 	if incoming := r.current; incoming != nil && !incoming.isWriting {
 		incoming.idleTicks++
-		if incoming.idleTicks > snapshotTimeoutTicks || !r.target.isFollowing(incoming.sender) {
+		isOrphaned := incoming.idleTicks > maxOrphanIdleTicks && !r.target.isFollowing(incoming.sender)
+		if incoming.idleTicks > snapshotTimeoutTicks || isOrphaned || !r.target.canImport() {
 			r.abort()
 		}
 	}

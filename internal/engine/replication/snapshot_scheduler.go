@@ -26,7 +26,7 @@ func (s *snapshotScheduler) add(transfer *outgoingSnapshot) {
 func (s *snapshotScheduler) startQueued() {
 	for _, transfer := range s.outgoing[:min(len(s.outgoing), maxOutgoingSnapshots)] {
 		if transfer.phase == snapshotQueued {
-			transfer.sendNextChunk(chunkOffer, nil)
+			transfer.sendOffer()
 		}
 	}
 }

@@ -17,6 +17,11 @@ type Stats struct {
 	MembershipChanges  uint64 `json:"membership_changes"`
 	RebuildsStarted    uint64 `json:"rebuilds_started"`
 
+	// See retention.Stats.
+	RetainedEntriesAppended uint64 `json:"retained_entries_appended"`
+	RetainedEntriesRead     uint64 `json:"retained_entries_read"`
+	RetainedLogErrors       uint64 `json:"retained_log_errors"`
+
 	RestartTokensIssued    uint64 `json:"restart_tokens_issued"`
 	RestartTokensUsed      uint64 `json:"restart_tokens_used"`      // to join without the report of some witness
 	RestartTokenMismatches uint64 `json:"restart_token_mismatches"` // replicas whose log was old or damaged
@@ -27,6 +32,7 @@ type Stats struct {
 	Leaders            uint64 `json:"leaders"`
 	RecoveringReplicas uint64 `json:"recovering_replicas"`
 	MemoryLogBytes     uint64 `json:"memory_log_bytes"`
+	RetainedLogBytes   uint64 `json:"retained_log_bytes"`
 	StalledLoops       uint64 `json:"stalled_loops"`      // Hosts with a sync older than Timers.DiskStall
 	DamagedReplicas    uint64 `json:"damaged_replicas"`   // see ReplicaStatus.IsDamaged
 	DataLostReplicas   uint64 `json:"data_lost_replicas"` // see ReplicaStatus.IsDataLost
@@ -44,6 +50,7 @@ func (s *Stats) listFields() []*uint64 {
 		&s.MembershipChanges, &s.Replicas, &s.Leaders, &s.RecoveringReplicas, &s.MemoryLogBytes, &s.StalledLoops,
 		&s.DamagedReplicas, &s.DataLostReplicas, &s.RebuildsStarted, &s.CriticalReplicas, &s.ConflictingReplicas,
 		&s.RestartTokensIssued, &s.RestartTokensUsed, &s.RestartTokenMismatches, &s.UncreatedReplicas,
+		&s.RetainedEntriesAppended, &s.RetainedEntriesRead, &s.RetainedLogErrors, &s.RetainedLogBytes,
 	}
 }
 
@@ -70,6 +77,8 @@ func (s *Stats) Add(other *Stats) {
 func (h *Host) GetStats() Stats {
 	stats := h.env.stats
 	stats.Syncs, stats.Replicas = h.env.syncs.completedCount, uint64(len(h.replicas.open))
+	retained := &h.env.retentionStats
+	stats.RetainedEntriesAppended, stats.RetainedEntriesRead, stats.RetainedLogErrors = retained.AppendedEntries, retained.ReadEntries, retained.Errors
 	incrementIf := func(condition bool, gauge *uint64) {
 		if condition {
 			*gauge++
@@ -84,6 +93,7 @@ func (h *Host) GetStats() Stats {
 	for _, r := range h.replicas.open {
 		isLeader := r.driver.leadership != nil
 		stats.MemoryLogBytes += uint64(r.log.memory.sizeBytes)
+		stats.RetainedLogBytes += uint64(r.log.retained.GetSizeBytes())
 		incrementIf(isLeader, &stats.Leaders)
 		incrementIf(isRecovering(r), &stats.RecoveringReplicas)
 		incrementIf(isDamaged(r), &stats.DamagedReplicas)

@@ -96,7 +96,7 @@ func buildStatus(r *replica) ReplicaStatus {
 	}
 	if leader := r.driver.leadership; leader != nil {
 		followers := &leader.followers
-		status.Lag = followers.previousCommitIndex - min(r.log.replicatedIndex, followers.previousCommitIndex)
+		status.Lag = followers.previousCommitIndex - min(followers.leastMatchIndex, followers.previousCommitIndex)
 		status.LaggingNodes = followers.selectNodes(members.listMembers(), func(f *follower) bool { return !f.isCaughtUp })
 		status.SnapshotNodes = followers.selectNodes(members.listMembers(), func(f *follower) bool { return f.isBehindLog })
 		status.SlowNodes = followers.selectNodes(members.Voters, (*follower).isSlow)

@@ -67,6 +67,7 @@ var (
 	counterReorderedFrames       = declareCounter("network: frame reordered within its link")
 	counterLostRecords           = declareCounter("event log: unsynced record lost")
 	counterRotations             = declareCounter("event log: rotated")
+	counterRetainedEntries       = declareCounter("replication: entry read from the retained log")
 	counterSnapshots             = declareCounter("replication: snapshot installed")
 	counterMembershipChanges     = declareCounter("replication: membership change applied")
 	counterRebuilds              = declareCounter("replication: replica rebuilt on another node")
@@ -107,6 +108,7 @@ func (c Coverage) incrementIf(isReached bool, counter Counter) {
 
 func (c Coverage) addEngineStats(stopped *engine.Engine) {
 	replicationStats := stopped.Replication().GetStats()
+	c[counterRetainedEntries] += replicationStats.RetainedEntriesRead
 	c[counterSnapshots] += replicationStats.SnapshotsInstalled
 	c[counterMembershipChanges] += replicationStats.MembershipChanges
 	c[counterRebuilds] += replicationStats.RebuildsStarted

@@ -54,13 +54,14 @@ func (f *faultInjector) hasDefects() bool {
 	return false
 }
 
-// damageRows makes some rows of every shard's leader unreadable. The damage is latent until a read or the scrub finds it.
+// damageRows makes some rows and retained entries of every shard's leader unreadable. The damage is latent until a read or the scrub finds it.
 func (f *faultInjector) damageRows(*node) ([]*node, func()) {
 	if len(f.nodes) < 2 || !f.areDisksIntactExcept(nil) {
 		return nil, nil
 	}
 	for shard, leader := range f.findLeaders() {
 		leader.disk.DamageRows(model.ShardID(shard), f.random.Rand)
+		leader.disk.DamageRetainedLog(model.ShardID(shard), f.random.Rand)
 	}
 	if !f.hasDefects() {
 		return nil, nil // no leader has a checkpoint

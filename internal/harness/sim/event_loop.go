@@ -55,10 +55,10 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	l.context.WriteSpillFile = l.writeSpillFile
 	l.heartbeats = scheduler.NewHeartbeatRepeater(n.cluster.Timers)
 	l.updateTime()
-	log, store := l.openStorage()
+	log, store, retained := l.openStorage()
 	var err error
 	l.engine, err = engine.New(engine.Options{
-		Context: l.context, Cluster: n.cluster, Log: log, Store: store, Registry: n.registry, History: n.history, Events: l.sink,
+		Context: l.context, Cluster: n.cluster, Log: log, Store: store, RetainedLogs: retained, Registry: n.registry, History: n.history, Events: l.sink,
 		GetRunQueueWait: func() health.RunQueueWait {
 			steal := health.CPUSliceTime * time.Duration(n.stolenPercent) / time.Duration(100-n.stolenPercent)
 			wait := time.Duration(n.competitorCount)*health.CPUSliceTime + steal
@@ -80,10 +80,10 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	return l
 }
 
-func (l *eventLoop) openStorage() (storage.Log, storage.Store) {
+func (l *eventLoop) openStorage() (storage.Log, storage.Store, storage.RetainedLogs) {
 	if l.limits != nil {
 		handle := newModeledHandle(l)
-		return modeledLog{handle}, handle
+		return modeledLog{handle}, handle, handle
 	}
 	handle := l.disk.NewHandle(memstore.Options{
 		Schedule:      l.scheduleDiskCompletion,
@@ -91,7 +91,7 @@ func (l *eventLoop) openStorage() (storage.Log, storage.Store) {
 		MaxLogEntries: l.plan.maxLogEntries,
 		ChunkBytes:    snapshotChunkBytes,
 	})
-	return handle, handle
+	return handle, handle, handle
 }
 
 // getPieceRecordCount returns how many event records leave the page cache together without a sync.

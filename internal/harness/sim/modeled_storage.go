@@ -135,3 +135,33 @@ func (r *modeledReplica) Checkpoint(metadata []byte, done func()) {
 	r.dirtyPaddingBytes = 0
 	r.Replica.Checkpoint(metadata, completePart)
 }
+
+// OpenRetainedLog implements storage.RetainedLogs.
+func (h *modeledHandle) OpenRetainedLog(shard model.ShardID) storage.RetainedLog {
+	return modeledRetainedLog{h.Handle.OpenRetainedLog(shard), h}
+}
+
+// modeledRetainedLog writes in the turns of checkpoints.
+type modeledRetainedLog struct {
+	storage.RetainedLog
+	handle *modeledHandle
+}
+
+func sumEntryBytes(entries storage.LogRange) (byteCount int64) {
+	for index := range entries.Entries {
+		byteCount += int64(entries.Entries[index].Size())
+	}
+	return byteCount
+}
+
+func (l modeledRetainedLog) Append(history uint64, entries storage.LogRange, done func(error)) {
+	l.handle.disk.checkpoints.addJob(sumEntryBytes(entries), func() {
+		l.handle.loop.postWithMessages(func() { l.RetainedLog.Append(history, entries, done) })
+	})
+}
+
+func (l modeledRetainedLog) Read(baseIndex uint64, done func(storage.LogRange, error)) {
+	l.RetainedLog.Read(baseIndex, func(entries storage.LogRange, err error) {
+		l.handle.disk.reads.readPieces(sumEntryBytes(entries), func() { l.handle.loop.postWithMessages(func() { done(entries, err) }) })
+	})
+}

@@ -24,6 +24,7 @@ const (
 	PIDFileName             = "node.pid"
 	RaftLogDirectoryName    = "raft"
 	RowsDirectoryName       = "rows"
+	RetainedDirectoryName   = "retained"
 	EventsDirectoryName     = "events"
 	QuarantineDirectoryName = "quarantine"
 )
@@ -113,7 +114,7 @@ func (d *dataDirectory) restrictPermissions() (err error) {
 		}
 		return err
 	}
-	for _, name := range []string{RaftLogDirectoryName, RowsDirectoryName, EventsDirectoryName, QuarantineDirectoryName} {
+	for _, name := range []string{RaftLogDirectoryName, RowsDirectoryName, RetainedDirectoryName, EventsDirectoryName, QuarantineDirectoryName} {
 		if d.hasEntry(name) {
 			err = errors.Join(err, filepath.Walk(d.getPath(name)+"/", restrictEntry)) // The slash follows a symbolic link.
 		}

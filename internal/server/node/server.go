@@ -26,6 +26,7 @@ import (
 	"github.com/edgechase/edgechase/internal/server/transport"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
+	"github.com/edgechase/edgechase/internal/storage/retainedlog"
 	"github.com/edgechase/edgechase/internal/storage/rowstore"
 	"github.com/edgechase/edgechase/internal/storage/wal"
 )
@@ -61,6 +62,7 @@ type server struct {
 	registry *shardRegistry
 	history  nodehistory.State
 	raftLog  *wal.Log
+	retained *retainedlog.Store
 	rows     *rowstore.Store
 	events   *eventlog.Writer
 	group    *eventloop.Group
@@ -137,6 +139,7 @@ func (s *server) createEngines() (err error) {
 			Cluster:       &created.cluster,
 			Log:           s.raftLog.NewHandle(loop.PostUrgent),
 			Store:         s.rows.NewHandle(loop.Post),
+			RetainedLogs:  s.retained.NewHandle(loop.Post),
 			Registry:      s.registry,
 			History:       &s.history,
 			Events:        s.events.NewSink(index, loop.PostUrgent),

@@ -5,16 +5,18 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
+	"github.com/edgechase/edgechase/internal/storage/retainedlog"
 	"github.com/edgechase/edgechase/internal/storage/rowstore"
 	"github.com/edgechase/edgechase/internal/storage/wal"
 )
 
-// openStorage opens the three stores in parallel, because after a power loss each waits for reads of a cold disk.
+// openStorage opens the stores in parallel, because after a power loss each waits for reads of a cold disk.
 func (s *server) openStorage() error {
 	var group errgroup.Group
 	var rowsTime, raftLogTime, eventLogTime time.Duration
@@ -30,6 +32,7 @@ func (s *server) openStorage() error {
 	if s.directory.hasEntry(RaftLogDirectoryName) || group.Wait() == nil {
 		startOpening(s.openRaftLog, &raftLogTime)
 		startOpening(s.openEventLog, &eventLogTime)
+		group.Go(s.openRetainedLogs)
 	}
 	s.cleanups = append(s.cleanups, s.closeStorage)
 	if err := group.Wait(); err != nil {
@@ -42,6 +45,9 @@ func (s *server) openStorage() error {
 func (s *server) closeStorage() (err error) {
 	if s.events != nil {
 		err = s.events.Close()
+	}
+	if s.retained != nil {
+		s.retained.Close()
 	}
 	if s.raftLog != nil {
 		err = errors.Join(err, s.raftLog.Close())
@@ -81,6 +87,13 @@ func (s *server) openRaftLog() (err error) {
 		Logger:     s.options.Logger,
 		Fatal:      s.reportFailure,
 		Quarantine: s.quarantineFiles,
+	})
+	return err
+}
+
+func (s *server) openRetainedLogs() (err error) {
+	s.retained, err = retainedlog.Open(retainedlog.Options{
+		Directory: s.directory.getPath(RetainedDirectoryName), FileSystem: vfs.Default, Scheduler: s.options.scheduler, Logger: s.options.Logger,
 	})
 	return err
 }

@@ -31,10 +31,11 @@ type Disk struct {
 	// failingImportCount is the number of later calls of Import.Commit that fail.
 	failingImportCount int
 
-	// IsNearlyFull only affects Handle.HasSpaceForReplica.
+	// IsNearlyFull only affects Handle.HasSpaceForReplica, and leaves no space for retained logs.
 	IsNearlyFull bool
 
 	logs          map[model.ShardID]*shardLog
+	retained      map[model.ShardID][]retainedBlock
 	images        map[model.ShardID]image
 	defects       map[model.ShardID]*defects
 	isDamageKnown map[model.ShardID]bool
@@ -71,7 +72,8 @@ type completionQueue struct {
 func NewDisk() *Disk {
 	return &Disk{
 		logs: map[model.ShardID]*shardLog{}, images: map[model.ShardID]image{},
-		defects: map[model.ShardID]*defects{}, isDamageKnown: map[model.ShardID]bool{},
+		retained: map[model.ShardID][]retainedBlock{},
+		defects:  map[model.ShardID]*defects{}, isDamageKnown: map[model.ShardID]bool{},
 	}
 }
 
@@ -108,6 +110,9 @@ func (d *Disk) Clone() *Disk {
 	maps.Copy(clone.defects, d.defects)
 	for shard, log := range d.logs {
 		clone.logs[shard] = &shardLog{state: log.state, entries: slices.Clone(log.entries), loss: log.loss}
+	}
+	for shard, blocks := range d.retained {
+		clone.retained[shard] = slices.Clone(blocks)
 	}
 	return clone
 }

@@ -20,7 +20,7 @@ import (
 // The caller limits the bytes in flight. These limits only bound one message, and the library's record of the unacknowledged ones.
 const (
 	maxAppendBytes     = 64 << 10
-	maxInflightAppends = 1024
+	maxInflightAppends = 16 << 10
 )
 
 // PlaceholderID is the voter that exists only during ResetProgress. The caller drops messages to it.
