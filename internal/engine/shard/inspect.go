@@ -92,7 +92,9 @@ func (l *LockLister) ReadPage(set *Set, shard model.ShardID, cursor int) (page *
 			index = l.addLock(wait)
 			entryCount += len(l.page.Locks[index].Holders)
 		}
-		l.page.Locks[index].Waiters = append(l.page.Locks[index].Waiters, makeLockEntry(wait))
+		entry := makeLockEntry(wait)
+		entry.Since = min(entry.Since, wait.Txn.State.waiting.queuedAt) // The record's own time starts again at a failover.
+		l.page.Locks[index].Waiters = append(l.page.Locks[index].Waiters, entry)
 	}
 	return &l.page, cursor
 }

@@ -190,6 +190,14 @@ func (s *Status) FormatSummary() string {
 	return fmt.Sprintf("%s: %d of %d shards serve", health, max(s.ShardCount-len(s.UnavailableShards)-s.RestoringShardCount, 0), s.ShardCount)
 }
 
+// DescribeCriticalNodes returns "" if there are none.
+func (s *Status) DescribeCriticalNodes() string {
+	if len(s.CriticalNodes) == 0 {
+		return ""
+	}
+	return "stopping or restarting any of these nodes stops shards: " + formatRanges(slices.Sorted(slices.Values(s.CriticalNodes)))
+}
+
 // Err returns an error if the cluster is unhealthy.
 func (s *Status) Err() error {
 	if s.IsHealthy {
@@ -213,8 +221,7 @@ func (s *Status) WriteText(output io.Writer) error {
 		fmt.Fprintf(t, "  %s\n", s.PendingUpgrade)
 	}
 	if len(s.CriticalNodes) > 0 {
-		fmt.Fprintf(t, "  stopping or restarting any of these nodes stops shards: %s\n",
-			formatRanges(slices.Sorted(slices.Values(s.CriticalNodes))))
+		fmt.Fprintf(t, "  %s\n", s.DescribeCriticalNodes())
 	}
 	for _, line := range slices.Concat(s.Problems, s.DescribeDelayedClasses(), s.DescribeLoad()) {
 		fmt.Fprintf(t, "  %s\n", line)

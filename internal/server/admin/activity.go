@@ -19,9 +19,10 @@ const (
 	ActivityInterval = 5 * time.Second
 	// MaxActivitySamples is the number of samples that a node keeps.
 	MaxActivitySamples = 120
+	maxSampleDelay     = 500 * time.Millisecond
 )
 
-// Indexes of an ActivitySample. ActivityWaiters is a gauge, and the others count the transactions that ended in the interval.
+// Indexes of an ActivitySample. ActivityWaiters and ActivityShards are gauges, and the others count the transactions that ended in the interval.
 const (
 	ActivityWaiters = iota
 	ActivityCommitted
@@ -31,6 +32,8 @@ const (
 	ActivityOverloaded
 	// ActivityFault counts UNAVAILABLE, LOCK_LOST and OUTCOME_UNKNOWN.
 	ActivityFault
+	// ActivityShards counts the shards whose waiters are in ActivityWaiters. A sum over nodes that omits a shard, or has one twice, is wrong.
+	ActivityShards
 	activitySeriesCount
 )
 
@@ -64,19 +67,27 @@ func (r *activityRecorder) run(ctx context.Context, node Node) {
 		case <-time.After(time.Until(nextTime)):
 		}
 		var stats engine.Stats
-		if node.VisitEngines(ctx, func(_ *eventloop.Loop, loopEngine *engine.Engine) { stats.Add(new(loopEngine.GetStats())) }) != nil {
+		shardCount := 0
+		if node.VisitEngines(ctx, func(_ *eventloop.Loop, loopEngine *engine.Engine) {
+			stats.Add(new(loopEngine.GetStats()))
+			shardCount += len(loopEngine.GetServingShards())
+		}) != nil {
 			return
+		}
+		// The gauges say nothing about a pause, and right after it they include lock tables that other nodes have replaced.
+		if time.Since(nextTime) > maxSampleDelay {
+			stats.Waiters, shardCount = 0, 0
 		}
 		// After a pause, each missed interval gets a sample, because a sample's index is its age.
 		for ; !time.Now().Before(nextTime); nextTime = nextTime.Add(ActivityInterval) {
 			older := r.listSamples()
-			r.samples.Store(new(slices.Concat([]ActivitySample{makeSample(&previous, &stats)}, older[:min(len(older), MaxActivitySamples-1)])))
+			r.samples.Store(new(slices.Concat([]ActivitySample{makeSample(&previous, &stats, shardCount)}, older[:min(len(older), MaxActivitySamples-1)])))
 			previous = stats
 		}
 	}
 }
 
-func makeSample(previous, current *engine.Stats) ActivitySample {
+func makeSample(previous, current *engine.Stats, shardCount int) ActivitySample {
 	countOutcomes := func(outcomes ...model.Outcome) (count uint64) {
 		for _, outcome := range outcomes {
 			count += current.Outcomes[outcome] - previous.Outcomes[outcome]
@@ -85,6 +96,7 @@ func makeSample(previous, current *engine.Stats) ActivitySample {
 	}
 	return ActivitySample{
 		ActivityWaiters:     current.Waiters,
+		ActivityShards:      uint64(shardCount),
 		ActivityCommitted:   countOutcomes(model.OutcomeCommitted),
 		ActivityDeadlock:    countOutcomes(model.OutcomeDeadlock),
 		ActivityCallerEnded: countOutcomes(model.OutcomeRolledBack, model.OutcomeCanceled, model.OutcomeLockTimeout, model.OutcomeLockNotAvailable),

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/assert"
@@ -19,6 +20,7 @@ import (
 	"github.com/edgechase/edgechase/client"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/engine/health"
+	"github.com/edgechase/edgechase/internal/operator/explain"
 	"github.com/edgechase/edgechase/internal/operator/explain/explaintest"
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
@@ -127,19 +129,47 @@ func startStatusEditor(t *testing.T, f *explaintest.Fixture, editStatus func(*ad
 	return configPath
 }
 
-func TestBrowserMarksPausedSectionsAndPartialTrends(t *testing.T) {
+func TestBrowserUpdatesNodesBesideASelectionAndMarksPartialTrends(t *testing.T) {
 	t.Parallel()
 	f, b := explaintest.StartFixture(t, false), startBrowser(t)
 	b.runActions(chromedp.Navigate(getBaseURL(f)))
 	b.waitForText("#trends", `Commits per second\s+0 now`)
-	b.evaluateScript("getSelection().selectAllChildren(document.querySelector('#nodes tbody'))")
-	b.waitForText("#nodes", "Not updated while its text is selected")
+	b.evaluateScript("getSelection().selectAllChildren(document.querySelector('#nodes h2'))")
 	require.NoError(t, f.KillNodes(3))
+	b.waitForText("#nodes tbody tr", `^3\s+unreachable`)
+	b.waitForText("#health", "node 3: unreachable")
+	b.waitForText("#problems", "stopping or restarting any of these nodes stops shards: 1-2")
+	b.checkLayout("node-killed")
 	require.NoError(t, f.StartNodes(3))
 	b.waitForText("#trends", "dashed parts omit the nodes that have started since")
-	b.evaluateScript("getSelection().removeAllRanges()")
-	b.waitForText("#nodes", `^\s*Nodes\s`)
+	b.waitForText("#nodes", `3\s+ok`)
+	b.waitForText("#health", `^\s*healthy: 6 of 6 shards serve\s+as of`)
+	require.Equal(t, "Nodes", b.evaluateScript("getSelection()"))
 
 	b.runActions(chromedp.Navigate(getBaseURL(f) + "search?q=absent"))
 	b.waitForText("#result-time", "Results as of")
+	require.NoError(t, f.KillNodes(2))
+	b.waitForText("#health", "node 2: unreachable")
+}
+
+func TestBrowserDrawsAConstantQueueFlatThroughFaults(t *testing.T) {
+	t.Parallel()
+	f, b := explaintest.StartFixture(t, false), startBrowser(t)
+	f.MakeQueue(t, "holder", "{1}row", 20)
+	b.runActions(chromedp.Navigate(getBaseURL(f)))
+	const constantQueue = `Waiting transactions\s+20 now, at most 20`
+	b.waitForText("#trends", constantQueue)
+	startTime := time.Now()
+	for _, node := range f.ListNodeIDs()[1:] {
+		require.NoError(t, f.PauseNodes(node))
+		time.Sleep(admin.ActivityInterval + time.Second)
+		require.NoError(t, f.ResumeNodes(node))
+		require.NoError(t, f.WaitUntilReady(t.Context()))
+	}
+	time.Sleep(2 * admin.ActivityInterval)
+	b.waitForText("#trends", constantQueue)
+	b.checkLayout("constant-queue")
+	minWait := time.Since(startTime)
+	contention := explaintest.RunJSON[explain.Contention](t, f, "locks", "top")
+	require.Greater(t, contention.HotRows[0].LongestWaitSeconds, minWait.Seconds())
 }

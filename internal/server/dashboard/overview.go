@@ -41,10 +41,13 @@ type healthData struct {
 	Time   time.Time
 	Status *explain.Status
 	// Nodes start with those that have a problem.
-	Nodes      []explain.NodeSummary
-	Charts     []chart
-	ChartError error
-	// HasPartialSums is set if some chart has PartialPoints.
+	Nodes []explain.NodeSummary
+	// FailingNodes are the first of those, which the header of every page names.
+	FailingNodes     []explain.NodeSummary
+	OmittedNodeCount int
+	Charts           []chart
+	ChartError       error
+	// HasPartialSums is set if some chart has a PartialPath.
 	HasPartialSums bool
 }
 
@@ -53,9 +56,11 @@ func loadHealth(ctx context.Context, client *admin.Client) *healthData {
 	var query sync.WaitGroup
 	query.Go(func() { data.Status = explain.GetStatus(ctx, client) })
 	samples, completeCount, err := explain.GetActivity(ctx, client)
-	data.Charts, data.ChartError, data.HasPartialSums = makeCharts(samples, completeCount), err, completeCount < len(samples)
+	data.Charts, data.ChartError, data.HasPartialSums = makeCharts(samples, completeCount, client.GetCluster().ShardCount), err, completeCount < len(samples)
 	query.Wait()
 	data.Nodes = slices.DeleteFunc(slices.Clone(data.Status.Nodes), explain.NodeSummary.IsHealthy)
+	data.FailingNodes = slices.Clone(data.Nodes[:min(len(data.Nodes), rowLimit)])
+	data.OmittedNodeCount = len(data.Nodes) - len(data.FailingNodes)
 	for _, node := range data.Status.Nodes {
 		if node.IsHealthy() {
 			data.Nodes = append(data.Nodes, node)

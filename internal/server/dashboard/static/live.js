@@ -4,16 +4,21 @@
 const pollIntervalMs = 5000;
 const responseTimeoutMs = 5000;
 
-function hasSelectedText(element) {
-  const selection = getSelection();
-  return !selection.isCollapsed && selection.containsNode(element, true);
-}
-
-function makeProblem(tagName, className, text) {
-  const element = document.createElement(tagName);
-  element.className = `problem ${className}`;
-  element.textContent = text;
-  return element;
+// Replaces only the nodes that differ from those of next, so that a selection of unchanged text stays.
+function updateChildren(current, next) {
+  const currentChildren = [...current.childNodes];
+  const nextChildren = [...next.childNodes];
+  nextChildren.forEach((child, index) => {
+    const previous = currentChildren[index];
+    if (!previous) {
+      current.append(child);
+    } else if (previous.cloneNode().isEqualNode(child.cloneNode())) {
+      updateChildren(previous, child);
+    } else {
+      previous.replaceWith(child);
+    }
+  });
+  currentChildren.slice(nextChildren.length).forEach((child) => child.remove());
 }
 
 async function updateSections() {
@@ -24,17 +29,17 @@ async function updateSections() {
   const sections = new DOMParser().parseFromString(await response.text(), 'text/html').body.children;
   for (const section of sections) {
     const current = document.getElementById(section.id);
-    if (current && (section.id === 'health' || !hasSelectedText(current))) {
-      current.replaceChildren(...section.childNodes);
-    } else if (current && !current.querySelector('.paused')) {
-      current.prepend(makeProblem('p', 'paused', 'Not updated while its text is selected.'));
+    if (current) {
+      updateChildren(current, section);
     }
   }
 }
 
 function showFailure(error, lastUpdateTime) {
-  const text = `health unknown: this page's server has not answered since ${lastUpdateTime.toISOString()} (${error.message})`;
-  document.getElementById('health').replaceChildren(makeProblem('strong', '', text));
+  const message = document.createElement('strong');
+  message.className = 'problem';
+  message.textContent = `health unknown: this page's server has not answered since ${lastUpdateTime.toISOString()} (${error.message})`;
+  document.getElementById('health').replaceChildren(message);
 }
 
 async function pollServer() {
