@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -24,6 +25,7 @@ type commitHolder struct {
 	context *loop.Context
 	txns    *txnTable
 	commits *commitDriver
+	locks   *lockDriver
 	holds   map[holdKey]commitHold
 }
 
@@ -44,23 +46,47 @@ func (h *commitHolder) handleHold(from model.NodeID, request *wire.CommitHold) {
 	}
 	var held []*transaction
 	var resumes []wire.PendingResume
-	request.Txns = slices.DeleteFunc(request.Txns, func(id model.TxnID) bool {
+	for _, id := range request.Txns {
 		txn := h.txns.find(id)
 		if txn == nil || txn.commit.order.isPassed {
-			return true
+			continue
 		}
 		if held = append(held, txn); txn.lifecycle.isResuming() {
 			resumes = append(resumes, wire.PendingResume{Txn: id, Owner: txn.owner})
 		}
-		return false
-	})
+	}
 	if request.Duration > 0 && len(held) > 0 {
 		for _, txn := range held {
 			txn.commit.order.addHold()
 		}
 		h.holds[key] = commitHold{held, h.context.Schedule(request.Duration, func() { h.endHold(key) })}
 	}
-	h.context.Send(from, wire.Route(request.Shard), &wire.CommitHoldReply{CommitHold: *request, Resumes: resumes})
+	h.runWhenRecalled(held, request.Duration > 0, func() {
+		request.Txns = request.Txns[:0]
+		for _, txn := range held {
+			if !txn.commit.order.isPassed {
+				request.Txns = append(request.Txns, txn.id)
+			}
+		}
+		h.context.Send(from, wire.Route(request.Shard), &wire.CommitHoldReply{CommitHold: *request, Resumes: resumes})
+	})
+}
+
+// runWhenRecalled calls done once it is known which of txns their primaries have staged, or at once unless isHeld.
+func (h *commitHolder) runWhenRecalled(txns []*transaction, isHeld bool, done func()) {
+	pendingCount := 1
+	finishRecall := func() {
+		if pendingCount--; pendingCount == 0 {
+			done()
+		}
+	}
+	for _, txn := range txns {
+		if isHeld && isDelegated(txn) && !seededbug.IsActive(seededbug.HoldWithoutRecall) {
+			pendingCount++
+			h.locks.recallDelegation(txn, finishRecall)
+		}
+	}
+	finishRecall()
 }
 
 func (h *commitHolder) isResumingCommit(id model.TxnID) bool {
@@ -73,8 +99,12 @@ func (h *commitHolder) endHold(key holdKey) {
 	delete(h.holds, key)
 	hold.timer.Stop()
 	for _, txn := range hold.txns {
-		if txn.commit.order.removeHold() && txn.lifecycle.isCommitting() {
+		switch {
+		case !txn.commit.order.removeHold():
+		case txn.lifecycle.isCommitting():
 			h.commits.sendRequests(txn, nil)
+		default:
+			h.locks.renewDelegation(txn)
 		}
 	}
 }

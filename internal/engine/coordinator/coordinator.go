@@ -105,7 +105,7 @@ func New(options Options) *Coordinator {
 	c.claims = claimDriver{routes: routes, txns: txns, locks: &c.locks}
 	c.resumes = resumeDriver{context: context, routes: routes, txns: txns, claims: &c.claims, commits: &c.commits}
 	c.cancels = cancelDriver{context: context, routes: routes, locks: &c.locks, pending: map[wire.RevocationRequest]*pendingCancel{}}
-	c.holds = commitHolder{context: context, txns: txns, commits: &c.commits, holds: map[holdKey]commitHold{}}
+	c.holds = commitHolder{context: context, locks: &c.locks, txns: txns, commits: &c.commits, holds: map[holdKey]commitHold{}}
 	txns.failureLookups = failureLookupDriver{context: context, routes: routes, txns: txns, byNumber: map[model.Timestamp]*transaction{}}
 	c.admitter = newAdmitter(&c.locks)
 	c.locks.admitter = c.admitter

@@ -15,6 +15,7 @@ import (
 //	           +--------> preparing -----------------------------------> deciding
 //
 // A pipelined call goes from locking to preparing. Before its last lock, it may pass through preparingAhead.
+// It returns from withdrawing to locking if its primary has staged it with the last grant.
 // A resumed transaction passes through resuming on its way to idle.
 // A first lock call may pass through delayed on its way to locking. Every state leads to ended, which is final.
 type state uint8
@@ -78,7 +79,7 @@ func (l *lifecycle) canEnter(next state) bool {
 	case stateDelayed:
 		return l.isIdle() || l.isDelayed()
 	case stateLocking:
-		return l.isIdle() || l.isDelayed() || l.isPreparingAhead()
+		return l.isIdle() || l.isDelayed() || l.isPreparingAhead() || l.isWithdrawing()
 	case stateWithdrawing, statePreparingAhead:
 		return l.isLocking()
 	case statePreparing:

@@ -122,6 +122,7 @@ func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 	}
 	d.chargeReply(txn, l.shard, l.storeValues(remainingKeys, reply.Values))
 	txn.detection.EndWait(reply.Floor)
+	finishDelegation(txn, reply.StagedAt)
 	l.recordRequestResult()
 	keepGrant(txn, makeShardGrant(reply, l.epoch))
 	if l.values == nil {
@@ -167,7 +168,7 @@ func (d *lockDriver) continueCall(txn *transaction, values []model.Value) {
 		d.requestNextKeys(txn)
 	case l.largeKeys.hasNextBatch():
 		d.loadNextBatch(txn)
-	case d.deferValues(txn):
+	case !txn.commit.isStaged && d.deferValues(txn):
 	case txn.pipeline.isPending():
 		d.pipelines.continueCall(txn, values)
 	default:

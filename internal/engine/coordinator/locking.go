@@ -112,6 +112,7 @@ func (d *lockDriver) requestNextKeys(txn *transaction) {
 // startRequest requests the next keys as a request that no shard has seen.
 func (d *lockDriver) startRequest(txn *transaction) {
 	l := &txn.call
+	txn.pipeline.delegation.finish() // A commit that an ended epoch has staged is lost, with its readers.
 	l.startRequest()
 	txn.detection.EndWait(0)
 	// The lost wait may still be pinned. A later epoch answers the withdrawal only when the earlier one's pins have expired.
@@ -140,6 +141,7 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 		return
 	}
 	l.markSent(epoch)
+	d.sendRecall(txn)
 	if txn.lifecycle.isWithdrawing() {
 		d.routes.Send(l.shard, &wire.Withdrawal{Serial: d.txns.nextSerial(), Wait: id, Owner: txn.owner, Outcome: l.withdrawalOutcome})
 		return
@@ -155,7 +157,7 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 	if txn.limits.deadline != 0 {
 		request.TimeToDeadline = max(txn.limits.deadline-d.context.Now(), 1)
 	}
-	request.HeldShards = txn.held.appendShards(request.HeldShards)
+	request.HeldShards, request.Delegation = txn.held.appendShards(request.HeldShards), d.delegateLastAdd(txn)
 	txn.detection.BeginWait(id, l.shard)
 	d.sendWithCredit(txn, l.shard, request)
 }

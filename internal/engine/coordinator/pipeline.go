@@ -113,17 +113,15 @@ func (d *pipelineDriver) continueCall(txn *transaction, values []model.Value) {
 	default:
 		end = d.startCommit(txn, d.collectWrites(p, grantedCount))
 	}
-	for _, write := range d.stepWrites[:min(grantedCount, len(d.stepWrites))] {
-		write.Key, write.Value = nil, nil
-	}
-	clear(d.writes)
-	if end.outcome != model.OutcomeOpen {
+	if d.clearWrites(grantedCount); end.outcome != model.OutcomeOpen {
 		d.txns.fail(txn, end)
 	}
 }
 
 func (d *pipelineDriver) startCommit(txn *transaction, writes []*pb.Write) ending {
-	txn.pipeline.setLockPoint(d.locks.context.NextTimestamp())
+	if !txn.commit.isStaged {
+		txn.pipeline.setLockPoint(d.locks.context.NextTimestamp())
+	}
 	if !seededbug.IsActive(seededbug.ResumeReleasedRead) {
 		d.markClaimableReads(txn, writes)
 	}
@@ -145,7 +143,11 @@ func (d *pipelineDriver) markClaimableReads(txn *transaction, writes []*pb.Write
 // suspendCall lets the client move a pipelined call that has not begun to commit. The call keeps its
 // locks and its wait, and forwards probes, until another owner claims it or the client cancels it.
 func (d *pipelineDriver) suspendCall(txn *transaction) {
-	if txn.pipeline.isPending() && !txn.client.isSuspended && !txn.lifecycle.isCommitting() && !txn.lifecycle.isWithdrawing() {
+	switch {
+	case !txn.pipeline.isPending() || txn.client.isSuspended || txn.commit.isStaged || txn.lifecycle.isCommitting() || txn.lifecycle.isWithdrawing():
+	case isDelegated(txn):
+		d.locks.recallDelegation(txn, func() { d.suspendCall(txn) })
+	default:
 		txn.failureLookup = nil
 		txn.client.suspend()
 	}
@@ -180,6 +182,14 @@ func (d *pipelineDriver) collectWrites(p *stepProgram, rowCount int) []*pb.Write
 		}
 	}
 	return d.writes
+}
+
+// clearWrites follows the use of the result of collectWrites.
+func (d *pipelineDriver) clearWrites(rowCount int) {
+	for _, write := range d.stepWrites[:min(rowCount, len(d.stepWrites))] {
+		write.Key, write.Value = nil, nil
+	}
+	clear(d.writes)
 }
 
 // programPool reuses the programs of ended transactions.

@@ -10,7 +10,8 @@ type pipelinedCall struct {
 	// program is nil unless such a call is pending.
 	program *stepProgram
 	// lockPoint is set once the call has all its locks.
-	lockPoint model.Timestamp
+	lockPoint  model.Timestamp
+	delegation delegation
 }
 
 // start requires checkSteps.

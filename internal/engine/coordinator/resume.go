@@ -93,7 +93,7 @@ func (d *resumeDriver) startResume(txn *transaction, call *pb.Call) ending {
 	previousShards := listUsedShards(previous)
 	if previous != nil {
 		// A new owner cannot complete a staged pipelined call.
-		if previous.commit.forbidStaging(progress.callDigest) || previous.commit.isStaged && progress.repeatsSteps {
+		if previous.commit.forbidStaging(progress.callDigest) || previous.commit.isStaged && progress.repeatsSteps || isDelegated(previous) {
 			return makeStagedCallEnding()
 		}
 		d.txns.finishReplaced(previous)

@@ -18,10 +18,14 @@ const (
 
 // chooseStaging excludes a claimable read, because the next holder of that row could commit without the staged commit.
 func chooseStaging(txn *transaction, primary *participant, writeCount, writeBytes int) wire.Staging {
-	if primary.hasClaimableRead || writeBytes > maxStagedBytes || max(int(txn.requests.lockCount), writeCount) > maxStagedLocks {
+	if primary.hasClaimableRead || !fitsStaging(txn, writeCount, writeBytes) {
 		return wire.StagingForbidden
 	}
 	return wire.StagingAllowed
+}
+
+func fitsStaging(txn *transaction, writeCount, writeBytes int) bool {
+	return writeBytes <= maxStagedBytes && max(int(txn.requests.lockCount), writeCount) <= maxStagedLocks
 }
 
 // stageCommit lets a contended primary pass its rows on while the other shards vote. Their next holders cannot commit
@@ -29,7 +33,7 @@ func chooseStaging(txn *transaction, primary *participant, writeCount, writeByte
 func (d *commitDriver) stageCommit(txn *transaction, writes []*pb.Write) {
 	primary := txn.held.findParticipant(txn.commit.primary)
 	if primary == nil || !primary.isContended || !txn.lifecycle.isPreparing() || !txn.commit.order.isPassed ||
-		txn.owner.Generation > 0 || txn.commit.isStagingForbidden {
+		txn.owner.Generation > 0 || txn.commit.isStagingForbidden || txn.commit.isStaged {
 		return
 	}
 	request := &d.request

@@ -47,6 +47,8 @@ func (d *resumeDriver) handleStagingCheck(check *wire.StagingCheck) {
 	switch txn := d.txns.find(check.Txn); {
 	case check.IsNotice:
 		markSuccessor(txn, check.Owner)
+	case !check.IsReply && isDelegated(txn):
+		d.claims.locks.recallDelegation(txn, func() { d.handleStagingCheck(check) })
 	case !check.IsReply:
 		d.answerStagingCheck(txn, check)
 		d.context.SendToCoordinator(check.Owner.Coordinator, check)

@@ -14,7 +14,7 @@ func (t *transaction) becomeDelayed() {
 }
 
 func (t *transaction) becomeLocking() {
-	t.setState(stateLocking, !t.lifecycle.isPreparingAhead() || !t.hasAwaitedParticipant())
+	t.setState(stateLocking, (!t.lifecycle.isPreparingAhead() || !t.hasAwaitedParticipant()) && (!t.lifecycle.isWithdrawing() || t.commit.isStaged))
 }
 
 func (t *transaction) becomeIdle() {

@@ -186,4 +186,5 @@ func (t *txnTable) finish(txn *transaction, end ending) {
 	txn.pipeline.release(&t.programs)
 	t.releaseValues(txn)
 	txn.ticket.Close(isServed(end.outcome))
+	txn.pipeline.delegation.finish()
 }

@@ -92,9 +92,10 @@ func (t *Table[T]) GrantIfCompatible(wait *Request[T]) *Request[T] {
 func (t *Table[T]) HasGrantableWaiters() bool { return len(t.changed) > 0 }
 
 // GrantWaiters grants, in queue order, every wait that nothing blocks any more.
-// onGrant must not change the table.
+// onGrant may release the transaction of its grant, but must not change the table otherwise.
 func (t *Table[T]) GrantWaiters(now time.Duration, onGrant func(grant *Request[T])) {
-	for _, l := range t.changed {
+	for index := 0; index < len(t.changed); index++ {
+		l := t.changed[index]
 		l.isChanged = false
 		if l.canGrantHead() {
 			l.queue.deferLateEntrants(now)

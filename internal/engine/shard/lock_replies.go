@@ -22,6 +22,8 @@ type lockReplier struct {
 	links   *credit.Links
 	commits *commitSequence
 	stager  *commitStager
+	// runDelegation is table.runDelegation.
+	runDelegation func(txn *transaction, stored model.Value)
 	// conflicts has the results of failWithConflict for conflictRetention, and while a reply may repeat them.
 	conflicts    map[model.TxnID]*stored.Conflict
 	durableReads []durableRead
@@ -246,8 +248,15 @@ func (r *lockReplier) sendValues(txn *transaction, values []model.Value) {
 		return
 	}
 	request := &txn.State.request
+	if request.delegation != nil && request.delegation.stagedAt == 0 && len(values) == 1 {
+		r.runDelegation(txn, values[0])
+	}
+	var stagedAt model.Timestamp
+	if request.delegation != nil {
+		stagedAt = request.delegation.stagedAt
+	}
 	r.send(txn.State.owner, wire.LockReply{
 		Wait: getLastRequestID(txn), Token: txn.State.token, Floor: request.rankFloor, HasQueue: request.hasQueue, Values: values,
-		Dependency: txn.State.getDependency(),
+		Dependency: txn.State.getDependency(), StagedAt: stagedAt,
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
@@ -43,6 +44,9 @@ func (a *lockAcquirer) handleRequest(request *wire.LockRequest) {
 	a.prefetchRequest(request)
 	id, coordinator := request.Wait, request.Owner.GetCoordinator(request.Wait.Txn)
 	highestSerial := a.txns.watermarks.observeSerial(coordinator, request.Serial)
+	if request.Serial <= highestSerial && !seededbug.IsActive(seededbug.AcceptLateDelegation) { // It may follow its recall or its withdrawal.
+		request.Delegation = nil
+	}
 	switch txn := a.txns.find(id.Txn); {
 	case !isWellFormed(request):
 		a.replier.sendRefusal(id, request.Owner, model.OutcomeInvalidArgument)
@@ -161,6 +165,7 @@ func (a *lockAcquirer) acquireLocks(txn *transaction, request *wire.LockRequest)
 	txn.State.request.class = request.Class
 	txn.State.request.isTry = request.Action == wire.ActionTry
 	txn.State.request.reads = makeReadOptions(request, a.env.context.Now())
+	acceptDelegation(txn, request, a.env.shard)
 	if request.QueuedAt != 0 {
 		a.reclaims.reserveRow(request)
 	}
@@ -231,7 +236,12 @@ func (a *lockAcquirer) acquireKey(txn *transaction, key []byte, mode model.Mode,
 func (a *lockAcquirer) repeatReply(txn *transaction, request *wire.LockRequest) {
 	txn.State.request.reads = makeReadOptions(request, a.env.context.Now())
 	switch txn.State.phase {
+	case phaseStaged:
+		if isStagedByDelegation(txn) {
+			a.replier.repeatStagedGrant(txn)
+		}
 	case phaseWaiting:
+		acceptDelegation(txn, request, a.env.shard)
 		a.waits.raiseRankFloor(request.Wait, request.Floor)
 		a.waits.sendWaitNotice(txn)
 	case phaseDeferred:

@@ -25,7 +25,7 @@ func (c *snapshotCutter) tryDefer(from model.NodeID, envelope wire.Envelope) boo
 // blocksMessage lets the detector continue, because a deferred pin would expire and leave its cycle unbroken (P3).
 func (h *snapshotHold) blocksMessage(decoder *codec.Codec, envelope wire.Envelope) bool {
 	switch envelope.Kind {
-	case wire.KindCommitHoldReply:
+	case wire.KindCommitHoldReply, wire.KindDelegationRecall:
 		return false
 	case wire.KindSnapshotControl:
 		var request wire.SnapshotControl

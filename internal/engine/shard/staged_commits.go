@@ -104,16 +104,22 @@ func (s *commitStager) addCommit(txn *transaction, request *wire.CommitRequest) 
 		s.pending, s.writes, s.deferred = map[*transaction]*stagedCommit{}, map[string][]stagedWrite{}, map[*transaction][]deferredCommit{}
 	}
 	commit := &stagedCommit{
-		txn: txn, writes: slices.Clone(request.Writes), otherShards: slices.Clone(request.Participants),
+		txn: txn, writes: cloneWrites(request.Writes), otherShards: slices.Clone(request.Participants),
 		callDigest: request.CallDigest, stagedAt: s.env.context.Now(),
 	}
 	s.pending[txn] = commit
-	for index := range commit.writes {
-		write := &commit.writes[index]
-		write.Key, write.Value.Data = bytes.Clone(write.Key), bytes.Clone(write.Value.Data)
+	for _, write := range commit.writes {
 		s.writes[string(write.Key)] = append(s.writes[string(write.Key)], stagedWrite{commit, write.Value})
 		s.pendingBytes += len(write.Key) + len(write.Value.Data)
 	}
+}
+
+func cloneWrites(writes []wire.RowWrite) []wire.RowWrite {
+	writes = slices.Clone(writes)
+	for index := range writes {
+		writes[index].Key, writes[index].Value.Data = bytes.Clone(writes[index].Key), bytes.Clone(writes[index].Value.Data)
+	}
+	return writes
 }
 
 // removeCommit takes constant time for the oldest writer of each row, which is the only one that can be proposed.

@@ -14,6 +14,8 @@ type Stats struct {
 	WaitCount        uint64 `json:"wait_count"`
 	DeadlockAborts   uint64 `json:"deadlock_aborts"`
 	OutOfOrderGrants uint64 `json:"out_of_order_grants"`
+	// DelegatedCommits were staged with the grant of their last row.
+	DelegatedCommits uint64 `json:"delegated_commits"`
 	ExpiredPins      uint64 `json:"expired_pins"`
 	Handovers        uint64 `json:"handovers"`
 	// CycleLifetimes run from a cycle's closing wait until the row that the victim held in the cycle was grantable.
@@ -42,6 +44,7 @@ func (s *Stats) Add(other *Stats) {
 	s.WaitCount += other.WaitCount
 	s.DeadlockAborts += other.DeadlockAborts
 	s.OutOfOrderGrants += other.OutOfOrderGrants
+	s.DelegatedCommits += other.DelegatedCommits
 	s.ExpiredPins += other.ExpiredPins
 	s.Handovers += other.Handovers
 	s.CycleLifetimes.Add(&other.CycleLifetimes)

@@ -29,6 +29,7 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 		env: env, group: r.group, rows: r.rows, links: set.options.Links, commits: t.commits, stager: t.stager,
 		conflicts: map[model.TxnID]*stored.Conflict{},
 	}
+	t.replier.runDelegation = t.runDelegation
 	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims}
 	queue := &commitQueue{table: t}
 	t.restores = &restoreKeeper{txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, reclaims: reclaims, queue: queue}

@@ -87,6 +87,8 @@ type lastRequest struct {
 	// isTry gives all grants the same number, because a higher number in a record must mean a later grant.
 	isTry bool
 	reads readOptions
+	// delegation is nil unless the shard may stage the commit with the grant, or has. A handover loses it.
+	delegation *delegation
 }
 
 type waitDetails struct {

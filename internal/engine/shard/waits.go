@@ -153,9 +153,15 @@ func (m *waitManager) stopTracking(txn *transaction) {
 
 func (m *waitManager) handleWithdrawal(withdrawal *wire.Withdrawal) {
 	m.txns.watermarks.observeSerial(withdrawal.Owner.GetCoordinator(withdrawal.Wait.Txn), withdrawal.Serial)
-	switch txn := m.txns.find(withdrawal.Wait.Txn); {
+	txn := m.txns.find(withdrawal.Wait.Txn)
+	if txn != nil && !isStagedByDelegation(txn) {
+		txn.State.request.delegation = nil
+	}
+	switch {
 	case txn != nil && txn.State.owner != withdrawal.Owner:
 		m.replier.refuseWrongOwner(withdrawal.Wait, withdrawal.Owner, txn)
+	case isStagedByDelegation(txn) && withdrawal.Wait.Request == txn.State.request.number: // Others may have read its writes (P9).
+		m.replier.repeatStagedGrant(txn)
 	case txn != nil && txn.State.isLiveIn(phaseIdle) && withdrawal.Wait.Request > txn.State.request.number:
 		txn.State.startRequest(withdrawal.Wait.Request) // The request may follow, and must not wait then (P1).
 		m.replier.failRequest(txn, withdrawal.Outcome)

@@ -14,6 +14,7 @@ const (
 	KindWithdrawal
 	KindRelease
 	KindBlockerReply
+	KindDelegationRecall
 )
 
 // Kinds of the messages of lock calls to coordinators.
@@ -22,6 +23,7 @@ const (
 	KindWaitNotice
 	KindRepeatRequest
 	KindBlockerQuery
+	KindRecallReply
 )
 
 func init() {
@@ -33,6 +35,8 @@ func init() {
 	registerMessage[WaitNotice]()
 	registerMessage[RepeatRequest]()
 	registerMessage[BlockerQuery]()
+	registerMessage[DelegationRecall]()
+	registerMessage[RecallReply]()
 }
 
 // LockAction is what a LockRequest asks for.
@@ -84,6 +88,8 @@ type LockRequest struct {
 	PreviousTxns []model.TxnID
 	// UnreadKeys need no value, because the transaction overwrites them. The reply may have any value for them.
 	UnreadKeys KeySet
+	// Delegation, unless it is nil, applies to the only key.
+	Delegation *Delegation
 	// Modes, unless it is empty, has the mode of each key of a try, and replaces Mode.
 	Modes []model.Mode
 	// KeptKeyCount leading keys of a try or a return are not returned. A try upgrades no other key.
@@ -129,6 +135,7 @@ func (m *LockRequest) Code(c *codec.Codec) {
 	codec.ReusedSlice(c, &m.Keys, codec.Bytes)
 	codec.ReusedSlice(c, &m.PreviousTxns, codec.Struct)
 	m.UnreadKeys.Code(c)
+	codec.Optional(c, &m.Delegation)
 	if m.Action == ActionAcquire {
 		m.Modes, m.KeptKeyCount, m.ReturnedTry = m.Modes[:0], 0, 0
 		return
@@ -154,6 +161,8 @@ type LockReply struct {
 	HasQueue bool
 	// Dependency, unless it is 0, numbers the shard's last commit whose write the transaction has read before it was durable.
 	Dependency uint64
+	// StagedAt, unless it is 0, is the time at which the shard ran the Delegation and staged the commit. It is the lock point.
+	StagedAt model.Timestamp
 	// Blocker is set with OutcomeLockTimeout and OutcomeLockNotAvailable.
 	Blocker Blocker
 	// ConflictKey is the row that Blocker has. If it is empty, that is the first key of the request.
@@ -175,6 +184,7 @@ func (m *LockReply) Code(c *codec.Codec) {
 	codec.Bytes(c, &m.Certificate)
 	codec.Bool(c, &m.HasQueue)
 	codec.Int(c, &m.Dependency)
+	codec.Int(c, &m.StagedAt)
 	m.Blocker.Code(c)
 	codec.Bytes(c, &m.ConflictKey)
 }

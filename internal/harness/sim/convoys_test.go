@@ -107,7 +107,7 @@ func TestCycleThroughAPassingReaderIsBroken(t *testing.T) {
 		"request":  runCycleThroughPasser,
 		"try":      func(s *script) { s.closeCycleThroughPasser(func() {}, "{2}c") },
 		"failover": func(s *script) { s.closeCycleThroughPasser(func() { s.failOver(0)() }) },
-		"move":     func(s *script) { s.closeCycleThroughPasser(func() { s.moveShard(0) }) },
+		"move":     func(s *script) { s.closeCycleThroughPasser(func() { s.moveFirstShard() }) },
 	} {
 		t.Run(name, func(t *testing.T) { runScript(t, body) })
 	}
@@ -116,7 +116,7 @@ func TestCycleThroughAPassingReaderIsBroken(t *testing.T) {
 func TestReadersStillPassAfterAMove(t *testing.T) {
 	runScript(t, func(s *script) {
 		holder, writer := s.blockTariffWriter()
-		s.moveShard(0)
+		s.moveFirstShard()
 		reader := s.beginTariffRead()
 		reader.commitAfter(0)
 		s.requireOutcome(model.OutcomeCommitted, reader)

@@ -18,6 +18,14 @@ func TestSeededBugsAreDetectedByTheSnapshotOracle(t *testing.T) {
 	require.ErrorContains(t, result.Err(), "must both precede and follow")
 }
 
+func TestSeededBugsOfDelegationAreDetectedByTheSnapshotOracle(t *testing.T) {
+	for bug, body := range map[seededbug.Bug]func(*script){
+		seededbug.HoldWithoutRecall: runSnapshotOfDelegatedCall, seededbug.AcceptLateDelegation: runDelegationAfterItsRecall,
+	} {
+		require.Equal(t, verify.P5, findScriptViolation(t, bug, body).Violations[0].Promise, bug)
+	}
+}
+
 // Random runs must find these without a script. Package verify sees neither probes nor which caller accepts provisional values.
 func TestSeededBugsAreDetectedByTheOracleInRandomRuns(t *testing.T) {
 	const maxSeed = 5000

@@ -68,6 +68,7 @@ func TestSeededBugsAreDetectedInScripts(t *testing.T) {
 		{seededbug.ObeyOldOwner, verify.P5, runReleaseAfterResumedPrepare},
 		{seededbug.PassBehindLaterHolder, verify.P9, runReaderBehindPassingHolder},
 		{seededbug.PassWithoutFloor, verify.P3, runCycleThroughPasser},
+		{seededbug.CancelDelegatedCall, verify.P9, runCancelOfDelegatedCall},
 		{seededbug.UnconsumedToken, verify.P5, runRollbackToCleanStop},
 		{seededbug.TokenWithOldLog, verify.P5, runCleanRestartWithOldDisk},
 	} {

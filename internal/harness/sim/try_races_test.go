@@ -51,9 +51,9 @@ func TestMultiKeyCallWaitsOnlyAfterReturningItsLaterLocks(t *testing.T) {
 	})
 }
 
-// moveShard drains the leader of shard until another node has its lock table.
-func (s *script) moveShard(shard model.ShardID) {
-	table := s.locks.tables[shard]
+// moveFirstShard drains the leader of shard 0 until another node has its lock table.
+func (s *script) moveFirstShard() {
+	table := s.locks.tables[0]
 	leader := table.leader
 	heal := s.startFault((*faultInjector).drainNode, leader.id)
 	s.waitUntil("a move", func() bool { return table.leader != nil && table.leader != leader })
@@ -87,7 +87,7 @@ func TestOrderedCallAsksEachShardOnce(t *testing.T) {
 
 func TestOrderedCallReturnsItsLaterLocksOnHeldShards(t *testing.T) {
 	for name, disturb := range map[string]func(*script){
-		"healthy": func(*script) {}, "move": func(s *script) { s.moveShard(0) }, "failover": func(s *script) { s.failOver(0)() },
+		"healthy": func(*script) {}, "move": func(s *script) { s.moveFirstShard() }, "failover": func(s *script) { s.failOver(0)() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {
