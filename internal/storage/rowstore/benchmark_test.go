@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/document"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/storagetest"
 )
@@ -28,6 +29,8 @@ type nodeTraffic struct {
 	replicas                         [nodeReplicaCount]storage.Replica
 	key, value                       []byte
 	pendingReads, pendingCheckpoints int
+	// documentBytes is 0 for decimal numbers.
+	documentBytes int
 }
 
 func (n *nodeTraffic) makeKey(shard, row int) []byte {
@@ -36,7 +39,7 @@ func (n *nodeTraffic) makeKey(shard, row int) []byte {
 }
 
 func (n *nodeTraffic) writeRow(shard, row int) {
-	n.value = strconv.AppendInt(n.value[:0], rand.Int64N(2e7), 10)
+	n.value = document.Append(n.value[:0], "", rand.Int64N(2e7), n.documentBytes)
 	n.replicas[shard].Write(n.makeKey(shard, row), model.Value{Data: n.value, Exists: true})
 }
 
@@ -50,16 +53,18 @@ func (n *nodeTraffic) startCheckpoint(shard int) {
 // that precedes it on a leader, checkpoints and compactions. Half of all accesses go to 1% of the rows.
 // Five minutes at peak are -benchtime=65000000x.
 func BenchmarkNodeTraffic(b *testing.B) {
-	b.Run("empty-10M", func(b *testing.B) { runNodeTraffic(b, 10e6/clusterShardCount, false) })
-	b.Run("empty-100M", func(b *testing.B) { runNodeTraffic(b, 100e6/clusterShardCount, false) })
-	b.Run("loaded-10M", func(b *testing.B) { runNodeTraffic(b, 10e6/clusterShardCount, true) })
-	b.Run("loaded-100M", func(b *testing.B) { runNodeTraffic(b, 100e6/clusterShardCount, true) })
+	b.Run("empty-10M", func(b *testing.B) { runNodeTraffic(b, 10e6/clusterShardCount, 0, false) })
+	b.Run("empty-100M", func(b *testing.B) { runNodeTraffic(b, 100e6/clusterShardCount, 0, false) })
+	b.Run("loaded-10M", func(b *testing.B) { runNodeTraffic(b, 10e6/clusterShardCount, 0, true) })
+	b.Run("loaded-100M", func(b *testing.B) { runNodeTraffic(b, 100e6/clusterShardCount, 0, true) })
+	b.Run("documents-1M", func(b *testing.B) { runNodeTraffic(b, 1e6/clusterShardCount, 1000, true) })
 }
 
-func runNodeTraffic(b *testing.B, rowsPerShard int, shouldLoad bool) {
+func runNodeTraffic(b *testing.B, rowsPerShard, documentBytes int, shouldLoad bool) {
 	options := makeOptions(b)
 	options.CacheBytes = 1 << 30
-	node := nodeTraffic{testStore: openTestStore(b, options, vfs.Default)}
+	node := nodeTraffic{testStore: openTestStore(b, options, vfs.Default), documentBytes: documentBytes}
+	checkpointInterval := min(writesPerCheckpoint, 2<<20/(documentBytes+20))
 	for shard := range node.replicas {
 		node.replicas[shard], _ = node.OpenReplica(model.ShardID(shard))
 		for row := 0; shouldLoad && row < rowsPerShard; row++ {
@@ -85,8 +90,8 @@ func runNodeTraffic(b *testing.B, rowsPerShard int, shouldLoad bool) {
 			node.RunPending()
 		}
 		node.writeRow(shard, row)
-		if count%writesPerCheckpoint == 0 {
-			node.startCheckpoint(count / writesPerCheckpoint * 77 % nodeReplicaCount)
+		if count%checkpointInterval == 0 {
+			node.startCheckpoint(count / checkpointInterval * 77 % nodeReplicaCount)
 		}
 	}
 	node.reportAndClose(b, startCPUTime)
