@@ -72,7 +72,7 @@ func (s *Scheduler) startBulkRead(byteCount int) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for {
-		if pieceBytes := s.policy.StartBulkRead(byteCount); pieceBytes > 0 {
+		if pieceBytes := s.policy.StartBulkRead(byteCount, int(s.smallReadCount.Load())); pieceBytes > 0 {
 			return pieceBytes
 		}
 		s.bulkReadEnded.Wait()
@@ -92,6 +92,8 @@ func (f *readOnlyFile) ReadAt(data []byte, offset int64) (int, error) {
 	case f.isBulk || len(data) > diskshare.MinPieceBytes:
 		return scheduler.runBulkRead(f.File, data, offset)
 	default:
+		scheduler.smallReadCount.Add(1)
+		defer scheduler.smallReadCount.Add(-1)
 		return scheduler.runRead(f.File, data, offset)
 	}
 }

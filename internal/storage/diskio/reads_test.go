@@ -98,6 +98,19 @@ func TestBulkReadsFillTheDiskButNotItsQueue(t *testing.T) {
 	}
 }
 
+func TestSmallReadsThatSaturateTheDiskLeaveBulkReadsAShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 2 * time.Second
+		scheduler := NewScheduler(Caps{IOPS: 3000, ReadLatency: time.Millisecond})
+		var smallReads sync.WaitGroup
+		smallReads.Go(func() { runReaders(t, openStoredFile(t, scheduler), 30, BlockBytes, duration) })
+		runReaders(t, openStoredFile(t, scheduler), 1, maxReadAheadBytes, duration)
+		smallReads.Wait()
+		stats := scheduler.GetStats().Reads
+		require.Greater(t, float64(stats.Bytes-stats.Count*BlockBytes)/duration.Seconds(), 20e6)
+	})
+}
+
 func TestPrefetchedBytesNeedNoFurtherRead(t *testing.T) {
 	t.Parallel()
 	const prefetchedBytes = 8 * BlockBytes

@@ -18,6 +18,8 @@ type Scheduler struct {
 	// bulkReadSlot is full while a bulk read waits for bulkReadEnded.
 	bulkReadSlot  chan struct{}
 	bulkReadEnded sync.Cond
+	// smallReadCount is the number of other reads in progress.
+	smallReadCount atomic.Int64
 	// probeEnd is closed at the end of the probe in progress, and nil without one.
 	probeEnd atomic.Pointer[chan struct{}]
 	reads    readCounters

@@ -100,7 +100,8 @@ func (p *Policy) computeWeight(class Class) float64 {
 // computeCompactionRate limits compactions also on an idle disk. Under even load all shards of all nodes are
 // due together, and compactions at full speed would take cores from the event loops.
 func (p *Policy) computeCompactionRate() float64 {
-	return max(p.checkpointBytes.getRate(p.startTime), minCompactionRate) * max(p.computeWeight(Compaction)/(2*minWeight), 1)
+	// The factor is 64 where the debt begins. A large shard rewrites each byte of its tables about 15 times.
+	return max(p.checkpointBytes.getRate(p.startTime), minCompactionRate) * math.Pow(max(p.computeWeight(Compaction)/(2*minWeight), 1), 1.5)
 }
 
 // GetPieceBytes returns the size of the next piece of class.

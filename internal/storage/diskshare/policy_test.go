@@ -116,7 +116,7 @@ func TestFirstScrubKeepsItsRateOnADiskWithSlowOperations(t *testing.T) {
 
 func TestCompactionRateFollowsLagAndCheckpoints(t *testing.T) {
 	disk := testDisk{bytesPerSecond: 1 << 30}
-	for _, test := range []struct{ lag, expectedFactor float64 }{{0, 1}, {0.5, 1}, {1, 16}} {
+	for _, test := range []struct{ lag, expectedFactor float64 }{{0, 1}, {0.5, 1}, {1, 64}} {
 		disk.SetLag(Compaction, test.lag)
 		disk.runFor(time.Second, Compaction)
 		require.InEpsilon(t, test.expectedFactor*minCompactionRate, disk.classBytes[Compaction], 0.05)

@@ -21,9 +21,12 @@ type readWindow struct {
 func chargeRead(byteCount int) int { return max(byteCount, MinPieceBytes) }
 
 // StartBulkRead admits a read of the first pieceBytes of byteCount. It returns 0 if the read must wait for FinishBulkRead.
-func (p *Policy) StartBulkRead(byteCount int) (pieceBytes int) {
+//
+// Bulk reads may always have half as many operations in flight as smallReadCount. Otherwise cache
+// misses that saturate the disk would starve the scan of a key index, which halves their cost.
+func (p *Policy) StartBulkRead(byteCount, smallReadCount int) (pieceBytes int) {
 	window := &p.reads
-	limitBytes := MinPieceBytes + window.extraBytes
+	limitBytes := max(MinPieceBytes+window.extraBytes, min(smallReadCount/2*MinPieceBytes, maxReadWindowBytes))
 	pieceBytes = min(byteCount, limitBytes, maxPieceBytes)
 	if window.inFlightBytes+chargeRead(pieceBytes) > limitBytes {
 		return 0

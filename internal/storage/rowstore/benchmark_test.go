@@ -103,6 +103,7 @@ func (n *nodeTraffic) reportAndClose(b *testing.B, startCPUTime time.Duration) {
 	b.ReportMetric(float64(stats.DiskReadCount)/float64(b.N), "disk-reads/op")
 	b.ReportMetric(float64(stats.CompactedBytes)/float64(b.N), "compacted-B/op")
 	b.ReportMetric(float64(stats.DiskBytes>>20), "disk-MiB")
+	b.ReportMetric(float64(n.shared.values.sumDiskBytes()>>20), "value-files-MiB")
 	require.NoError(b, n.shared.Close())
 }
 

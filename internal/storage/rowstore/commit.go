@@ -113,6 +113,7 @@ func (s *Store) getShardValues(shard model.ShardID) *shardValues {
 	if s.shardValues[shard] == nil {
 		empty := valueAppender{store: s, shard: shard, category: checkpointCategory}
 		s.shardValues[shard] = &shardValues{appender: empty, relocator: empty}
+		s.shardValues[shard].relocator.isRelocator = true
 	}
 	return s.shardValues[shard]
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// maxChainTables is the size from which an overlapGroup is compacted at any depth.
 	maxChainTables = 2 * compactionDepth
+	// maxPostponedDepth leaves the automatic compactions their turn, because a manual one continues through all levels.
+	maxPostponedDepth = normalLevelZeroDepth - 2
 	// chainCompactionTimeout ends the wait for a compaction, which may be suspended. One that has started continues.
 	chainCompactionTimeout = 10 * time.Second
 )
@@ -61,13 +63,16 @@ func (s *Store) listOverlapGroups() (groups []overlapGroup) {
 //
 // It also compacts the deep groups while Pebble has problem spans. A suspended compaction fails after the repair, and Pebble
 // then starts no automatic compaction in its key range for 5 minutes. Manual compactions ignore problem spans.
+//
+// And it compacts those near the debt while a compaction is suspended. The later rows of that key range
+// fill the levels above it, and Pebble postpones the compactions of level 0 while the base level is overfull.
 func (s *Store) runChainCompactions(ctx context.Context) error {
 	for diskio.Sleep(s.closed, metricsInterval) {
 		hasProblemSpans := s.database.Metrics().Compact.NumProblemSpans > 0
 		for _, group := range s.listOverlapGroups() {
 			isDue := group.tableCount >= maxChainTables
 			if group.depth >= compactionDepth {
-				isDue = hasProblemSpans
+				isDue = hasProblemSpans || group.depth >= maxPostponedDepth && s.suspendedCompactionCount.Load() > 0
 			}
 			if isDue && ctx.Err() == nil {
 				s.compactGroup(ctx, group)

@@ -1,6 +1,7 @@
 package rowstore
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
@@ -38,12 +39,7 @@ func TestCompactionsContinueAfterARepair(t *testing.T) {
 	store := openScrubbedStore(t, options, vfs.Default)
 	store.fillShards()
 	suspendCompaction := func() {
-		// damageRow must not select an obsolete table.
-		require.Eventually(t, func() bool {
-			isIdle := store.shared.database.Metrics().Compact.NumInProgress == 0
-			paths, err := filepath.Glob(filepath.Join(options.Directory, "*.sst"))
-			return isIdle && err == nil && len(paths) == len(store.shared.listTables())
-		}, storagetest.Timeout, time.Millisecond)
+		store.waitForObsoleteTables(t)
 		damageRow(t, options)
 		store.commitOverlappingTables(1)
 		require.Eventually(t, func() bool { return store.shared.suspendedCompactionCount.Load() > 0 }, storagetest.Timeout, time.Millisecond)
@@ -68,4 +64,50 @@ func TestCompactionsContinueAfterARepair(t *testing.T) {
 		store.requireCompaction(t, 2)
 	}
 	require.Equal(t, []model.ShardID{1}, store.listDamagedShards(t))
+}
+
+// The rows that the damaged shard writes cannot pass its damaged table, and fill the small
+// upper levels. Pebble postpones the compactions of level 0, for all shards, while the next level is that full.
+func TestWritesToADamagedShardStarveNoCompaction(t *testing.T) {
+	t.Parallel()
+	const checkpointRowCount = 6000
+	options := makeOptions(t)
+	store := openScrubbedStore(t, options, vfs.Default)
+	store.fillShards()
+	damaged, _ := store.OpenReplica(1)
+	commitRows := func(step int) {
+		for index := range checkpointRowCount {
+			key := fmt.Appendf(nil, "row%03d/%d/%d", index%filledRowCount, step, index)
+			damaged.Write(key, model.Value{Data: make([]byte, 120), Exists: true})
+		}
+		store.AwaitCallback(func(done func()) { damaged.Checkpoint([]byte("metadata"), done) })
+	}
+	for step := range 3 {
+		commitRows(step)
+	}
+	require.NoError(t, store.shared.database.Compact(t.Context(), getShardRange(1).Start, getShardRange(1).End, false))
+	store.waitForObsoleteTables(t)
+	damageRow(t, options)
+	for step := range 5 * compactionDepth {
+		commitRows(3 + step)
+		require.Eventually(t, func() bool {
+			return store.shared.database.Metrics().Compact.NumInProgress == store.shared.suspendedCompactionCount.Load()
+		}, storagetest.Timeout, time.Millisecond)
+	}
+	require.Positive(t, store.shared.suspendedCompactionCount.Load())
+	store.commitOverlappingTables(2)
+	store.commitOverlappingTables(2)
+	require.Eventually(t, func() bool {
+		store.shared.sampleMetrics()
+		return store.GetDebt() == 0
+	}, storagetest.Timeout, time.Millisecond)
+}
+
+// waitForObsoleteTables keeps damageRow from selecting a table that is about to be deleted.
+func (s testStore) waitForObsoleteTables(t *testing.T) {
+	require.Eventually(t, func() bool {
+		isIdle := s.shared.database.Metrics().Compact.NumInProgress == 0
+		paths, err := filepath.Glob(filepath.Join(s.shared.options.Directory, "*.sst"))
+		return isIdle && err == nil && len(paths) == len(s.shared.listTables())
+	}, storagetest.Timeout, time.Millisecond)
 }

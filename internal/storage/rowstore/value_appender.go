@@ -22,6 +22,8 @@ type valueAppender struct {
 	store    *Store
 	shard    model.ShardID
 	category vfs.DiskWriteCategory
+	// isRelocator quarters the least size of a file. Its head fills slowly, and no sweep measures it until it ends.
+	isRelocator bool
 	// head is nil, or the file that receives values. It is never one from before a restart, whose end may be torn.
 	head   *valuefile.Writer
 	stored []byte
@@ -52,7 +54,11 @@ func (a *valueAppender) isHead(file valuefile.Info) bool {
 
 // isHeadFull takes the other files of the shard.
 func (a *valueAppender) isHeadFull(files []valuefile.Info) bool {
-	return a.head != nil && a.head.Length >= max(min(sumLengths(files)/valueFileDivisor, maxValueFileBytes), a.store.minValueFileBytes)
+	minBytes := a.store.minValueFileBytes
+	if a.isRelocator {
+		minBytes /= 4
+	}
+	return a.head != nil && a.head.Length >= max(min(sumLengths(files)/valueFileDivisor, maxValueFileBytes), minBytes)
 }
 
 // syncHead makes all stored values durable, and returns their file if there is one. With isLast, later values go to a new file.
