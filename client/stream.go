@@ -12,6 +12,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/begincredit"
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 )
@@ -143,6 +144,7 @@ func (s *stream) receiveResponse(message *rpcbatch.Message) error {
 	if err := s.session.RecvMsg(message); err != nil {
 		return err
 	}
+	defer bufferpool.Release(*message)
 	s.connection.recordResponse()
 	otherFields, err := message.VisitElements(s.deliverReply)
 	// Fields are decoded one at a time, because protobuf would merge the placements that answer several pings.
@@ -168,7 +170,7 @@ func (s *stream) deliverReply(encoded []byte) error {
 	delete(s.pending, handle)
 	s.mutex.Unlock()
 	if isPending {
-		replies <- encoded
+		replies <- append([]byte{}, encoded...) // The application keeps its values, and nil would mean a lost reply.
 	}
 	return nil
 }

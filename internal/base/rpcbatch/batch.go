@@ -1,9 +1,9 @@
 package rpcbatch
 
 import (
-	"slices"
-
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 )
 
 const (
@@ -12,8 +12,8 @@ const (
 	// maxBatchBytes is the size at which a message is closed. With one more element
 	// of the largest size, a message stays below model.MaxMessageBytes.
 	maxBatchBytes = 64 << 10
-	// spareBytes is added to the expected size of a message to avoid reallocation.
-	spareBytes = 128
+	// minBufferBytes is above the capacity up to which gRPC returns no buffer to its pool.
+	minBufferBytes = 2 << 10
 )
 
 // Marshaler is a message with vtprotobuf's encoder.
@@ -45,10 +45,10 @@ func (q *Queue) AppendFields(fields Marshaler) { q.appendEncoded(nil, fields, fi
 
 func (q *Queue) appendEncoded(prefix []byte, value Marshaler, size int) {
 	if len(q.messages) == 0 || len(q.messages[len(q.messages)-1]) >= maxBatchBytes {
-		q.messages = append(q.messages, make(Message, 0, max(q.expectedBytes, size)+spareBytes))
+		q.messages = append(q.messages, bufferpool.Allocate(max(q.expectedBytes, len(prefix)+size, minBufferBytes))[:0])
 	}
 	last := &q.messages[len(q.messages)-1]
-	message := slices.Grow(append(*last, prefix...), size)
+	message := append(bufferpool.Grow(*last, len(prefix)+size), prefix...)
 	*last = message[:len(message)+size]
 	// Encoding fails only for proto2 required fields, which the API does not have.
 	_, _ = value.MarshalToSizedBufferVT((*last)[len(message):])

@@ -7,6 +7,8 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 )
 
 // HTTP/2 flow control windows. Static sizes turn off gRPC's bandwidth estimation,
@@ -17,7 +19,7 @@ const (
 )
 
 // Message is an encoded protobuf message, which Codec passes through unchanged.
-// Sending it transfers ownership of the bytes.
+// Sending it passes the bytes to package bufferpool, once they are written.
 type Message []byte
 
 // Codec is gRPC's protobuf codec, extended to send and receive *Message, and to send a mem.Buffer.
@@ -30,7 +32,7 @@ func NewCodec() Codec { return Codec{encoding.GetCodecV2(proto.Name)} }
 func (c Codec) Marshal(value any) (mem.BufferSlice, error) {
 	switch encoded := value.(type) {
 	case *Message:
-		return mem.BufferSlice{mem.SliceBuffer(*encoded)}, nil
+		return mem.BufferSlice{mem.NewBuffer(new([]byte(*encoded)), releasingPool{})}, nil
 	case mem.Buffer:
 		return mem.BufferSlice{encoded}, nil
 	case interface{ MarshalVT() ([]byte, error) }:
@@ -41,11 +43,17 @@ func (c Codec) Marshal(value any) (mem.BufferSlice, error) {
 	}
 }
 
-// Unmarshal implements encoding.CodecV2. A *Message receives newly allocated bytes.
+// Unmarshal implements encoding.CodecV2. A *Message receives a buffer of package bufferpool.
 func (c Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	if message, isEncoded := value.(*Message); isEncoded {
-		*message = data.Materialize()
+		*message = bufferpool.Allocate(data.Len())
+		data.CopyTo(*message)
 		return nil
 	}
 	return c.CodecV2.Unmarshal(data, value)
 }
+
+// releasingPool takes the buffers that gRPC has written.
+type releasingPool struct{ mem.NopBufferPool }
+
+func (releasingPool) Put(buffer *[]byte) { bufferpool.Release(*buffer) }

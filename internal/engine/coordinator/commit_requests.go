@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -23,10 +24,9 @@ func (d *commitDriver) assignWrites(txn *transaction, writes []*pb.Write) (write
 	return writeBytes, ending{}
 }
 
-// encodeRequests stores the requests of the current state, all in one allocation.
+// encodeRequests stores the requests of the current state, in buffers of package bufferpool.
 func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writeBytes int) {
-	const bytesPerRequest, bytesPerWrite = 32, 4
-	buffer := make([]byte, 0, writeBytes+bytesPerWrite*len(writes)+bytesPerRequest*len(txn.held.participants))
+	const bytesPerRequest, bytesPerWrite = 96, 8
 	request := &d.request
 	for index := range txn.held.participants {
 		held := &txn.held.participants[index]
@@ -40,9 +40,11 @@ func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writ
 			NeedsLoggedVote: !held.hasWrites && txn.held.mayBeResumedWithout(held, txn.commit.primary),
 			Participants:    request.Participants[:0], Writes: request.Writes[:0],
 		}
+		requestBytes := bytesPerRequest
 		for writeIndex, write := range writes {
 			if d.writeShards[writeIndex] == held.shard {
 				request.Writes = append(request.Writes, convertWrite(write))
+				requestBytes += bytesPerWrite + len(write.GetKey()) + len(write.GetValue())
 			}
 		}
 		if held.shard == txn.commit.primary {
@@ -53,9 +55,7 @@ func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writ
 				}
 			}
 		}
-		start := len(buffer)
-		buffer = d.codec.Append(buffer, request)
-		held.commitRequest = buffer[start:]
+		held.commitRequest = d.codec.Append(bufferpool.Allocate(requestBytes)[:0], request)
 		clear(request.Writes)
 	}
 }

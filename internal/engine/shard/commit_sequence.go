@@ -1,8 +1,7 @@
 package shard
 
 import (
-	"bytes"
-
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 )
@@ -42,7 +41,8 @@ func (s *commitSequence) exposeWrites(commit uint64, writes []stored.Write) {
 			exposed = new(unappliedWrite)
 			s.writes[string(write.Key)] = exposed
 		}
-		*exposed = unappliedWrite{model.Value{Data: bytes.Clone(write.Value.Data), Exists: write.Value.Exists}, commit}
+		data := append(bufferpool.Grow(exposed.value.Data[:0], len(write.Value.Data)), write.Value.Data...)
+		*exposed = unappliedWrite{model.Value{Data: data, Exists: write.Value.Exists}, commit}
 	}
 }
 
@@ -50,12 +50,14 @@ func (s *commitSequence) exposeWrites(commit uint64, writes []stored.Write) {
 func (s *commitSequence) removeWrites(commit uint64, writes []stored.Write) {
 	for _, write := range writes {
 		if exposed := s.writes[string(write.Key)]; exposed != nil && exposed.commit == commit {
+			bufferpool.Release(exposed.value.Data)
 			delete(s.writes, string(write.Key))
 		}
 	}
 }
 
 // readUnapplied returns the unapplied value of key, if there is one, and makes reader depend on its commit.
+// The value is valid until the next exposeWrites or removeWrites.
 func (s *commitSequence) readUnapplied(reader *transaction, key string) (value model.Value, exists bool) {
 	exposed := s.writes[key]
 	if exposed == nil {

@@ -23,29 +23,31 @@ const (
 // A vote or a rollback replicates no revocation. Without this set, a resume with another call could
 // reclaim such a lock after a failover, and overwrite a later commit (P5). See journal/resume-of-released-locks.md.
 type endedTokens struct {
-	// lastByFirst and firstByLast have the ranges of the current epoch. Only the tokens that still have locks separate them.
-	lastByFirst, firstByLast map[uint64]uint64
-	// earlierEpochs is sorted.
-	earlierEpochs []stored.TokenRange
+	// Both lists are sorted. Only the tokens that still have locks separate the ranges of currentEpoch.
+	currentEpoch, earlierEpochs []stored.TokenRange
 }
 
+// addRange accepts an overlap, because a restored token can end twice.
 func (e *endedTokens) addRange(added stored.TokenRange) {
-	if e.lastByFirst == nil {
-		e.lastByFirst, e.firstByLast = map[uint64]uint64{}, map[uint64]uint64{}
+	ranges := e.currentEpoch
+	start, _ := searchTokenRanges(ranges, max(added.First, 1)-1)
+	end := start
+	for ; end < len(ranges) && ranges[end].First <= added.Last+1; end++ {
+		added = stored.TokenRange{First: min(added.First, ranges[end].First), Last: max(added.Last, ranges[end].Last)}
 	}
-	_, isFirst := e.lastByFirst[added.First]
-	if _, isLast := e.firstByLast[added.Last]; isFirst || isLast { // A restored token can end twice.
-		return
+	e.currentEpoch = slices.Replace(ranges, start, end, added)
+}
+
+// searchTokenRanges returns the index of the first of ranges that does not end before token.
+// It begins with the last ones, which nearly always have the result, and share a cache line.
+func searchTokenRanges(ranges []stored.TokenRange, token uint64) (index int, isContained bool) {
+	const recentCount = 4
+	if start := len(ranges) - recentCount; start > 0 && ranges[start-1].Last < token {
+		index = start
 	}
-	if first, exists := e.firstByLast[added.First-1]; exists {
-		delete(e.firstByLast, added.First-1)
-		added.First = first
-	}
-	if last, exists := e.lastByFirst[added.Last+1]; exists {
-		delete(e.lastByFirst, added.Last+1)
-		added.Last = last
-	}
-	e.lastByFirst[added.First], e.firstByLast[added.Last] = added.Last, added.First
+	offset, _ := slices.BinarySearchFunc(ranges[index:], token, func(r stored.TokenRange, token uint64) int { return cmp.Compare(r.Last, token) })
+	index += offset
+	return index, index < len(ranges) && ranges[index].First <= token
 }
 
 func (e *endedTokens) addTokens(tokens []uint64) {
@@ -56,10 +58,7 @@ func (e *endedTokens) addTokens(tokens []uint64) {
 
 // mergeCurrentRanges returns the sorted union of others and the ranges of the current epoch, which overlap if a token has ended twice.
 func (e *endedTokens) mergeCurrentRanges(others []stored.TokenRange) (merged []stored.TokenRange) {
-	ranges := slices.Clone(others)
-	for first, last := range e.lastByFirst {
-		ranges = append(ranges, stored.TokenRange{First: first, Last: last})
-	}
+	ranges := slices.Concat(others, e.currentEpoch)
 	slices.SortFunc(ranges, func(left, right stored.TokenRange) int { return cmp.Compare(left.First, right.First) })
 	for _, next := range ranges {
 		if lastIndex := len(merged) - 1; lastIndex >= 0 && next.First <= merged[lastIndex].Last {
@@ -76,27 +75,22 @@ func (e *endedTokens) startEpoch() {
 }
 
 func (e *endedTokens) hasEndedInEarlierEpoch(token uint64) bool {
-	index, _ := slices.BinarySearchFunc(e.earlierEpochs, token, func(r stored.TokenRange, token uint64) int { return cmp.Compare(r.Last, token) })
-	return index < len(e.earlierEpochs) && e.earlierEpochs[index].First <= token && !seededbug.IsActive(seededbug.ResumeReleasedRead)
+	_, isContained := searchTokenRanges(e.earlierEpochs, token)
+	return isContained && !seededbug.IsActive(seededbug.ResumeReleasedRead)
 }
 
-// contains takes linear time.
 func (e *endedTokens) contains(token uint64) bool {
-	for first, last := range e.lastByFirst {
-		if first <= token && token <= last {
-			return true
-		}
-	}
-	return e.hasEndedInEarlierEpoch(token)
+	_, isContained := searchTokenRanges(e.currentEpoch, token)
+	return isContained || e.hasEndedInEarlierEpoch(token)
 }
 
 // appendCommands appends the command that rebuilds the set, unless that is empty.
 func (e *endedTokens) appendCommands(batch []byte, c *codec.Codec) []byte {
-	if len(e.lastByFirst)+len(e.earlierEpochs) == 0 {
+	if len(e.currentEpoch)+len(e.earlierEpochs) == 0 {
 		return batch
 	}
 	return stored.AppendCommand(batch, c, stored.SetEndedTokens, model.TxnID{},
-		&stored.EndedTokensBody{CurrentEpoch: e.mergeCurrentRanges(nil), EarlierEpochs: e.earlierEpochs})
+		&stored.EndedTokensBody{CurrentEpoch: e.currentEpoch, EarlierEpochs: e.earlierEpochs})
 }
 
 func (e *endedTokens) restoreRanges(saved *stored.EndedTokensBody) {

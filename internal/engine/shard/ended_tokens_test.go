@@ -34,8 +34,7 @@ func TestEndedTokensNeedOneRangeOnceAllHaveEnded(t *testing.T) {
 	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(1000) {
 		ended.addTokens([]uint64{uint64(index) + 1})
 	}
-	require.Len(t, ended.lastByFirst, 1)
-	require.Len(t, ended.firstByLast, 1)
+	require.Len(t, ended.currentEpoch, 1)
 }
 
 func (h *protocolHarness) commitRow(value string) {

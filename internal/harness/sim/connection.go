@@ -115,7 +115,7 @@ func (a *attempt) sendCall(call *pb.Call) {
 	ingress.passSharedQueue(call, func() {
 		c.loop.postAfter(c.latency+c.loop.passTunnel(), func() {
 			c.loop.chargePacket()
-			c.session.HandleCall(call)
+			handleEncodedCall(c.session, call)
 			if call.GetOperation() == pb.Operation_OPERATION_CANCEL {
 				a.recordCancelDelivery()
 			}

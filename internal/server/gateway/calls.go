@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
@@ -27,8 +29,6 @@ const (
 	maxBatchBytes = 64 << 10
 	// maxGroupCalls are decoded together, so that the cache misses of their transactions overlap.
 	maxGroupCalls = 8
-	// typicalCallBytes sizes the first allocation of a batch.
-	typicalCallBytes = 32
 	// maxLoopDecodedBytes is the largest call that the loop decodes. For a small one, that is faster than
 	// to read the objects that another core has built. A large one would delay the loop.
 	maxLoopDecodedBytes = 1 << 10
@@ -38,6 +38,23 @@ const (
 type postedCall struct {
 	encoded []byte
 	decoded *pb.Call // nil until decodeCall
+}
+
+// callBatch is the calls of one Post.
+type callBatch struct {
+	calls     []postedCall
+	byteCount int
+	// request is set in its last batch. The calls of all its batches point into it.
+	request rpcbatch.Message
+}
+
+var callBatchPool = sync.Pool{New: func() any { return new(callBatch) }}
+
+func (b *callBatch) release() {
+	bufferpool.Release(b.request)
+	clear(b.calls)
+	*b = callBatch{calls: b.calls[:0]}
+	callBatchPool.Put(b)
 }
 
 // decodeCall does nothing after its first success.
@@ -53,7 +70,7 @@ func (c *postedCall) decodeCall() error {
 	if err := call.UnmarshalVTUnsafe(encoded); err != nil {
 		return err
 	}
-	call.Label = strings.Clone(call.Label) // The transaction keeps it, and must not retain the request.
+	call.Label = strings.Clone(call.Label) // The transaction keeps it beyond the release of the request.
 	c.decoded = call
 	return nil
 }
@@ -117,16 +134,15 @@ func (r *receiver) transferCharge(requestBytes int) {
 	}
 }
 
-// postRequest posts the calls of request to the loop in batches.
+// postRequest takes ownership of request, and posts its calls to the loop in batches.
 func (r *receiver) postRequest(request rpcbatch.Message) error {
-	calls := make([]postedCall, 0, min(len(request)/typicalCallBytes+1, maxBatchCalls))
-	byteCount := 0
+	batch, _ := callBatchPool.Get().(*callBatch)
 	otherFields, err := request.VisitElements(func(element []byte) error {
-		if len(calls) == maxBatchCalls || byteCount >= maxBatchBytes {
-			if err := r.postCalls(calls, byteCount, len(request)); err != nil {
+		if len(batch.calls) == maxBatchCalls || batch.byteCount >= maxBatchBytes {
+			if err := r.postCalls(batch, len(request)); err != nil {
 				return err
 			}
-			calls, byteCount = nil, 0
+			batch, _ = callBatchPool.Get().(*callBatch)
 		}
 		call := postedCall{encoded: element}
 		if len(element) > maxLoopDecodedBytes {
@@ -134,38 +150,41 @@ func (r *receiver) postRequest(request rpcbatch.Message) error {
 				return err
 			}
 			// An element can cost the loop as much as a call.
-			byteCount += (len(call.decoded.GetKeys()) + len(call.decoded.GetWrites()) + len(call.decoded.GetSteps())) * callOverheadBytes
+			batch.byteCount += (len(call.decoded.GetKeys()) + len(call.decoded.GetWrites()) + len(call.decoded.GetSteps())) * callOverheadBytes
 		}
-		calls = append(calls, call)
-		byteCount += len(element)
+		batch.calls = append(batch.calls, call)
+		batch.byteCount += len(element)
 		return nil
 	})
-	if err == nil && len(calls) == 0 {
+	if err == nil && len(batch.calls) == 0 {
 		err = r.postBacklogs(otherFields)
 	}
 	if err != nil {
 		return err
 	}
-	return r.postCalls(calls, byteCount, len(request))
+	batch.request = request
+	return r.postCalls(batch, len(request))
 }
 
 // postCalls blocks while the loop, the commits or the client are behind, which lets HTTP/2 flow
 // control slow the client down.
-func (r *receiver) postCalls(calls []postedCall, byteCount, requestBytes int) error {
+func (r *receiver) postCalls(batch *callBatch, requestBytes int) error {
 	if err := r.outbox.waitForSpace(r.ctx, func() { r.transferCharge(requestBytes) }); err != nil {
 		return err
 	}
-	weight := int64(min(byteCount+(len(calls)+1)*callOverheadBytes, maxPostedBytes))
+	weight := int64(min(batch.byteCount+(len(batch.calls)+1)*callOverheadBytes, maxPostedBytes))
 	if err := r.acquirePostedBytes(weight); err != nil {
 		return err
 	}
-	if len(calls) == 0 {
+	if len(batch.calls) == 0 {
+		batch.release()
 		r.outbox.connection.uploads.pingedSession.Store(r.session)
 		r.postPing(weight)
 		return nil
 	}
 	r.loop.Post(func() {
-		r.handleCalls(calls)
+		r.handleCalls(batch.calls)
+		batch.release()
 		if r.transactions != nil && r.getInput().IsBlocked() {
 			r.getInput().NotifyWhenUnblocked(func() { r.postedBytes.Release(weight) })
 		} else {

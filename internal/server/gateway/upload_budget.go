@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 )
 
@@ -108,7 +109,7 @@ func (r *receiver) acquireUploadCredits(pools []*creditPool, byteCount int64) (r
 
 // readRequest reads a message of byteCount bytes in pieces, and calls onProgress after each.
 func readRequest(stream messageReader, byteCount int64, onProgress func()) (rpcbatch.Message, error) {
-	request := make(rpcbatch.Message, byteCount)
+	request := rpcbatch.Message(bufferpool.Allocate(int(byteCount)))
 	for rest := request; len(rest) > 0; onProgress() {
 		piece, err := stream.Read(min(len(rest), maxUnchargedBytes))
 		if errors.Is(err, io.EOF) {

@@ -5,7 +5,9 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -30,6 +32,30 @@ type arena struct {
 	start      address
 	usedBytes  int
 	entryCount int
+	// isShared is nil unless the pages come from package bufferpool. It is set once a copy of the arena may outlive releasePages.
+	isShared *atomic.Bool
+}
+
+// makePooledArena returns an arena that ends with releasePages, and never calls removeOldest.
+func makePooledArena() arena { return arena{isShared: new(atomic.Bool)} }
+
+// releasePages leaves shared pages to the garbage collector.
+func (a *arena) releasePages() {
+	if !a.isShared.Load() {
+		for _, page := range a.pages {
+			bufferpool.Release(page)
+		}
+		a.pages = nil
+	}
+}
+
+// allocatePage returns an empty page with room for an entry of entryBytes.
+func (a *arena) allocatePage(entryBytes int) []byte {
+	pageBytes := min(max(a.usedBytes, minPageBytes), maxPageBytes)
+	if a.isShared != nil {
+		return bufferpool.Allocate(max(pageBytes, entryBytes))[:0]
+	}
+	return make([]byte, 0, max(pageBytes/entryBytes, 1)*entryBytes) // This leaves no unused space when large entries have equal sizes.
 }
 
 func encodeValueLength(value model.Value) int {
@@ -73,10 +99,8 @@ func parseEntry(data []byte) (key []byte, value model.Value, size int) {
 
 func (a *arena) appendEntry(key []byte, value model.Value) address {
 	size, last := computeEntryBytes(key, value), len(a.pages)-1
-	if last < 0 || len(a.pages[last])+size > cap(a.pages[last]) {
-		// A multiple of size leaves no unused space when large entries have equal sizes.
-		pageBytes := min(max(a.usedBytes, minPageBytes), maxPageBytes)
-		a.pages = append(a.pages, make([]byte, 0, max(pageBytes/size, 1)*size))
+	if last < 0 || len(a.pages[last])+size > min(cap(a.pages[last]), maxPageBytes) {
+		a.pages = append(a.pages, a.allocatePage(size))
 		last++
 	}
 	offset := len(a.pages[last])
@@ -156,6 +180,9 @@ func (a *arena) listKeys(first address) iter.Seq2[address, []byte] {
 
 // sharePages returns a view that later appends do not change.
 func (a *arena) sharePages() arena {
+	if a.isShared != nil {
+		a.isShared.Store(true)
+	}
 	shared := *a
 	shared.pages = slices.Clone(a.pages)
 	return shared

@@ -79,7 +79,7 @@ func (i *keyIndex) addCheckpoint(update indexUpdate) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if missed := i.missedUpdates.Load(); missed != nil {
-		*missed = append(*missed, update)
+		*missed = append(*missed, indexUpdate{rows: new(update.rows.sharePages()), pointers: update.pointers})
 	}
 	update.applyTo(i.findKeySet)
 }

@@ -53,7 +53,7 @@ type replica struct {
 }
 
 func (r *replica) addLayer() {
-	r.active = &layer{cacheEpoch: r.cacheEpoch, sortedRows: new(sortCache)}
+	r.active = &layer{rows: table{arena: makePooledArena()}, cacheEpoch: r.cacheEpoch, sortedRows: new(sortCache)}
 	r.layers = append(r.layers, r.active)
 }
 
@@ -138,6 +138,7 @@ func (r *replica) Checkpoint(metadata []byte, done func()) {
 	frozen := r.active
 	r.store.queueCommit(&commit{replica: r, layer: frozen, metadata: bytes.Clone(metadata), done: func() {
 		r.layers = slices.DeleteFunc(r.layers, func(candidate *layer) bool { return candidate == frozen })
+		frozen.rows.releasePages()
 		r.generation++
 		done()
 	}})
