@@ -1,20 +1,20 @@
 package client
 
 import (
-	"slices"
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/failover"
 )
 
-// maxRetainedCallBytes is the largest copy of a call that an AsyncTxn reuses for its next attempt.
-const maxRetainedCallBytes = 4 << 10
+// maxRetainedCallBytes is the largest copy of a call that an AsyncTxn reuses for its next attempt. The pool's buffers are more often cached.
+const maxRetainedCallBytes = 128
 
 // keepCall copies call for a resume, because the caller may reuse its keys and values.
 func (t *AsyncTxn) keepCall(call *pb.Call) {
 	size := call.SizeVT()
-	t.encodedCall = slices.Grow(t.encodedCall[:0], size)[:size]
+	t.encodedCall = bufferpool.Grow(t.encodedCall[:0], size)[:size]
 	_, _ = call.MarshalToSizedBufferVT(t.encodedCall) // It cannot fail with a buffer of that size.
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/failover"
 )
 
@@ -211,9 +212,7 @@ func (t *AsyncTxn) endWithRows(rows []Row, err error) {
 	if t.state.stream != nil {
 		t.pipeline.handles.freeHandle(t.state.handle)
 	}
-	if cap(t.encodedCall) > maxRetainedCallBytes {
-		t.encodedCall = nil
-	}
+	t.encodedCall = bufferpool.Reset(t.encodedCall, maxRetainedCallBytes)
 	t.state.hasAsyncCancel = t.isCanceled
 	_ = t.state.end(cmp.Or(err, ErrTxnDone))
 	t.handler(rows, err)

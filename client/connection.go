@@ -163,7 +163,7 @@ func (c *connection) sendRequests() {
 			}
 			c.isSending.Store(false)
 		}
-		c.pacer.recordWrite(byteCount)
+		c.pacer.recordWrite(byteCount, c.streams)
 	}
 }
 

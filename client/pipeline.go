@@ -11,9 +11,13 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/failover"
+	"github.com/edgechase/edgechase/internal/base/prefetch"
 )
 
-const replyHandleField protowire.Number = 1
+const (
+	replyHandleField     protowire.Number = 1
+	maxPrefetchedReplies                  = 8
+)
 
 // Pipeline runs transactions with callbacks on the caller's event loop. It needs no goroutine
 // per transaction, which saves most of the client's CPU time when thousands are open.
@@ -65,9 +69,16 @@ func (p *Pipeline) deliverReplies() {
 	p.inbox, p.spareInbox = p.spareInbox[:0], p.inbox
 	p.mutex.Unlock()
 	for remaining := p.spareInbox; len(remaining) > 0; {
-		encoded, size := protowire.ConsumeBytes(remaining)
-		remaining = remaining[size:]
-		p.deliverReply(encoded)
+		// The cache misses of a group's transactions overlap.
+		group := make([][]byte, 0, maxPrefetchedReplies)
+		for len(remaining) > 0 && len(group) < maxPrefetchedReplies {
+			encoded, size := protowire.ConsumeBytes(remaining)
+			group, remaining = append(group, encoded), remaining[size:]
+			prefetch.LoadObject(p.handles.findTxn(peekHandle(encoded)))
+		}
+		for _, encoded := range group {
+			p.deliverReply(encoded)
+		}
 	}
 }
 

@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	flushInterval = 500 * time.Microsecond
-	flushBurst    = 64
+	// Paced writes are 1/flushesPerRoundTrip of a round trip apart, within these limits. A node that is
+	// saturated or far away thus gets larger batches, and a call takes about 6% longer for it.
+	minFlushInterval, maxFlushInterval = 500 * time.Microsecond, 2 * time.Millisecond
+	flushesPerRoundTrip                = 8
+	flushBurst                         = 64
 	// minPacedTransactions exempts a connection with too few transactions to form batches.
 	minPacedTransactions = 16
 	// Above maxExpeditedBytesPerSecond, or about 30,000 calls, a connection paces all its writes. Some
@@ -26,7 +29,7 @@ type writePacer struct {
 	limiter *rate.Limiter
 	timer   *time.Timer
 	// expedited exempts the next write, which has a call of a contended row's holder.
-	// Otherwise that row would pass on at most once per flushInterval.
+	// Otherwise that row would pass on at most once per flush interval.
 	expedited wakeup.Signal
 	// isBusy reports whether the last sample exceeded maxExpeditedBytesPerSecond.
 	isBusy      atomic.Bool
@@ -35,7 +38,7 @@ type writePacer struct {
 }
 
 func newWritePacer() *writePacer {
-	return &writePacer{limiter: rate.NewLimiter(rate.Every(flushInterval), flushBurst), timer: time.NewTimer(0), expedited: wakeup.NewSignal()}
+	return &writePacer{limiter: rate.NewLimiter(rate.Every(minFlushInterval), flushBurst), timer: time.NewTimer(0), expedited: wakeup.NewSignal()}
 }
 
 // expediteHolder must follow the queueing of each call of txn.
@@ -45,11 +48,16 @@ func (p *writePacer) expediteHolder(txn *Txn) {
 	}
 }
 
-func (p *writePacer) recordWrite(byteCount int) {
+func (p *writePacer) recordWrite(byteCount int, streams []*stream) {
 	p.sampleBytes += byteCount
 	if elapsed := time.Since(p.sampleStart); elapsed >= trafficSampleInterval {
 		p.isBusy.Store(float64(p.sampleBytes) > maxExpeditedBytesPerSecond*elapsed.Seconds())
 		p.sampleStart, p.sampleBytes = time.Now(), 0
+		interval := maxFlushInterval
+		for _, measured := range streams {
+			interval = min(interval, measured.roundTrips.getCurrentRoundTrip()/flushesPerRoundTrip)
+		}
+		p.limiter.SetLimit(rate.Every(max(interval, minFlushInterval)))
 	}
 }
 

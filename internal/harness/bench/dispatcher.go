@@ -15,11 +15,6 @@ import (
 
 const (
 	maxLoopCount = 32
-	// loopArrivalCount of each millisecond's arrivals go to the first loop, as many to the
-	// second, and so on. So a low rate wakes few loops, and a high rate saturates none.
-	loopArrivalCount = 16
-	// bytesPerArrival of documents take a loop about as long as one transaction without any.
-	bytesPerArrival = 2 << 10
 	// The dispatcher passes transactions to the loops from minLookAhead to maxLookAhead early.
 	minLookAhead = 50 * time.Millisecond
 	maxLookAhead = 60 * time.Millisecond
@@ -55,7 +50,7 @@ func (r *runner) startLoops(ctx context.Context) (stop func(), err error) {
 func (r *runner) dispatchAll(ctx context.Context, source trace.Source) error {
 	barrierLoop := r.loops[len(r.loops)-1]
 	defer barrierLoop.post(func() { barrierLoop.isSourceEnded = true })
-	millisecondCost := 0
+	selector := newLoopSelector(r.loops)
 	for count := int64(0); ; count++ {
 		transaction, err := source.Next()
 		if errors.Is(err, io.EOF) {
@@ -64,11 +59,7 @@ func (r *runner) dispatchAll(ctx context.Context, source trace.Source) error {
 		if err != nil || !r.waitUntilDue(ctx, transaction.Start, count) {
 			return err
 		}
-		if transaction.Start.Milliseconds() != r.lastStart.Milliseconds() {
-			millisecondCost = 0
-		}
-		loop := r.loops[millisecondCost/(loopArrivalCount*bytesPerArrival)%len(r.loops)]
-		millisecondCost += estimateCost(transaction)
+		loop := selector.selectLoop(transaction.Start)
 		if slices.ContainsFunc(transaction.Steps, isBarrier) {
 			loop = barrierLoop
 		}
@@ -76,15 +67,6 @@ func (r *runner) dispatchAll(ctx context.Context, source trace.Source) error {
 		r.unfinished.Add(1)
 		loop.postArrival(transaction)
 	}
-}
-
-// estimateCost returns a loop's work for transaction, in bytes of documents.
-func estimateCost(transaction *trace.Transaction) int {
-	cost := bytesPerArrival
-	for index := range transaction.Steps {
-		cost += transaction.Steps[index].ValueBytes
-	}
-	return cost
 }
 
 // drainTransactions returns when all dispatched transactions have ended.

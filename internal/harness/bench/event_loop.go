@@ -3,6 +3,7 @@ package bench
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/edgechase/edgechase/client"
@@ -26,6 +27,8 @@ type eventLoop struct {
 	*runner
 	newTxn txnFactory
 	wakeUp wakeup.Signal
+	// busyTime is the duration of all iterations.
+	busyTime atomic.Int64
 
 	mutex           sync.Mutex
 	postedCallbacks []func()
@@ -81,6 +84,7 @@ func (l *eventLoop) run() {
 		case <-timer.C:
 			timerDeadline = -1
 		}
+		iterationStart := l.clock.getElapsed()
 		l.runCallbacks()
 		now := l.clock.getElapsed()
 		if l.isInterrupted {
@@ -89,12 +93,14 @@ func (l *eventLoop) run() {
 		nextArrival := l.startArrivals(now)
 		l.timers.Run(now)
 		l.publishProgress()
+		iterationEnd := l.clock.getElapsed()
+		l.busyTime.Add(int64(iterationEnd - iterationStart))
 		deadline := min(nextArrival, l.timers.GetNextDeadline())
 		if deadline <= now {
 			l.wakeUp.Notify()
 		} else if deadline = roundUpDeadline(deadline); deadline != timerDeadline {
 			timerDeadline = deadline
-			timer.Reset(deadline - l.clock.getElapsed())
+			timer.Reset(deadline - iterationEnd)
 		}
 	}
 }

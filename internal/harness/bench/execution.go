@@ -7,6 +7,7 @@ import (
 
 	"github.com/edgechase/edgechase/client"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/harness/trace"
 	"github.com/edgechase/edgechase/internal/verify/history"
@@ -215,6 +216,8 @@ func (e *execution) startRollback(cause error) {
 
 // handleResult is the client.ResultHandler of e.txn.
 func (e *execution) handleResult(rows []client.Row, err error) {
+	prefetch.LoadObject(e)
+	prefetch.LoadSlice(e.steps)
 	switch {
 	case e.record.Finish == "":
 		e.handleLockResult(rows, err)
