@@ -29,7 +29,7 @@ var deterministicReferences = []string{
 	`time\.(Duration|(Nano|Micro|Milli)second|Second|Minute|Hour)`,
 	`math/rand/v2\.Rand`, `log/slog\.Logger`, `log\.New`, `io\.Discard`, `golang.org/x/text/cases\.Fold`,
 	`(go.etcd.io/raft|github.com/cespare/xxhash|./api)/.+`,
-	`./internal/base/(seededbug|prefetch)\.\w+`, `./internal/storage/compression\.\w+`,
+	`./internal/base/(bufferpool|seededbug|prefetch)\.\w+`, `./internal/storage/compression\.\w+`,
 	`./internal/base/flatmap\.(Txn)?Map`, // Like that of a built-in map, its order is random.
 }
 
@@ -110,7 +110,7 @@ func TestPublicPackagesDoNotDependOnTheServer(t *testing.T) {
 	}
 	assert.Subset(t, detectorPackages, listDependencies(t, "./deadlock"))
 	clientPackages := []string{
-		"./client", "./api/edgechase/v1", "./internal/base/failover",
+		"./client", "./api/edgechase/v1", "./internal/base/bufferpool", "./internal/base/failover",
 		"./internal/base/config", "./internal/base/model", "./internal/base/pki", "./internal/base/dial", "./internal/base/rpcbatch", "./internal/base/wakeup",
 		"./internal/base/restoreplan", "./internal/base/begincredit",
 	}
