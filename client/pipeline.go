@@ -16,7 +16,7 @@ import (
 
 const (
 	replyHandleField     protowire.Number = 1
-	maxPrefetchedReplies                  = 8
+	maxPrefetchedReplies int              = 8
 )
 
 // Pipeline runs transactions with callbacks on the caller's event loop. It needs no goroutine
