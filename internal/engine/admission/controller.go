@@ -51,7 +51,7 @@ type Options[T any] struct {
 	LacksCores func() bool
 	// Start continues a delayed transaction that has been admitted.
 	Start func(T)
-	// Refuse ends a delayed transaction that can no longer meet its deadline.
+	// Refuse ends a delayed transaction that can no longer meet its deadline, or would exceed MaxHolderCount.
 	Refuse func(T)
 	// GetActivity returns what an admitted transaction waits for.
 	GetActivity func(T) Activity
@@ -91,9 +91,6 @@ func NewController[T any](options Options[T]) *Controller[T] {
 func (c *Controller[T]) SelectLimiter(className string, firstKey []byte) *Limiter[T] {
 	return c.selectClassLimiter(c.classes.findOrAddClass(className, c.options.Clock.Now()), wire.HashKey(firstKey))
 }
-
-// GetHolderCount returns the number of open transactions that have been granted a lock.
-func (c *Controller[T]) GetHolderCount() int { return c.holderCount }
 
 func (c *Controller[T]) selectClassLimiter(own *class[T], firstKey wire.KeyHash) *Limiter[T] {
 	now := c.options.Clock.Now()

@@ -6,6 +6,10 @@ import (
 	"github.com/edgechase/edgechase/internal/base/timers"
 )
 
+// MaxHolderCount transactions with locks on one event loop make it refuse new ones. When one of three
+// nodes with one loop each failed, that many per loop kept all their locks, and twice as many lost half.
+const MaxHolderCount = 40_000
+
 const (
 	// maxBacklogBytes bounds the memory of one loop's delayed transactions. A limiter may use
 	// as much as remains free, which is half if it is alone, so that others always find space.
@@ -83,11 +87,14 @@ func (l *Limiter[T]) GetClassName() string { return l.class.name }
 
 // ShouldRefuse reports whether request must end as OVERLOADED. The loop can open freeTxnCount more transactions.
 func (l *Limiter[T]) ShouldRefuse(request Request, freeTxnCount int) bool {
-	if l.backlogBytes > max(maxBacklogBytes-l.controller.backlogBytes, minBacklogBytes) || l.backlogCount > freeTxnCount {
+	if l.IsAtHolderLimit() || l.backlogBytes > max(maxBacklogBytes-l.controller.backlogBytes, minBacklogBytes) || l.backlogCount > freeTxnCount {
 		return true
 	}
 	return !request.IsMoved && l.IsCongested() && !l.canAdmitArrival() && (request.NoWait || l.missesDeadline(request.Deadline, l.EstimateDelay()))
 }
+
+// IsAtHolderLimit reports whether the loop has MaxHolderCount holders, of any class.
+func (l *Limiter[T]) IsAtHolderLimit() bool { return l.controller.holderCount >= MaxHolderCount }
 
 // EstimateDelay returns how long a new transaction would be delayed if the window stayed as it is.
 func (l *Limiter[T]) EstimateDelay() time.Duration {
@@ -125,7 +132,7 @@ func (l *Limiter[T]) admitDelayed() {
 			} else {
 				l.pauseAdmission(movePeriod)
 			}
-		case l.IsCongested() && l.missesDeadline(oldest.deadline, 0):
+		case l.IsAtHolderLimit(), l.IsCongested() && l.missesDeadline(oldest.deadline, 0):
 			oldest.leaveBacklog()
 			l.controller.options.Refuse(oldest.txn)
 		default:

@@ -182,6 +182,11 @@ func (t *Ticket[T]) ReportCall(clientTime time.Duration, byteCount int) {
 // ReportReply reports that a shard has granted locks, and returned byteCount bytes of values.
 func (t *Ticket[T]) ReportReply(byteCount int) {
 	t.replyBytes += byteCount
+	t.ReportLocks()
+}
+
+// ReportLocks reports that the transaction holds locks.
+func (t *Ticket[T]) ReportLocks() {
 	if !t.isHolder && t.state != stateClosed {
 		t.isHolder = true
 		t.limiter.controller.holderCount++

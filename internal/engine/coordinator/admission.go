@@ -14,9 +14,6 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// maxHolderCount transactions with locks on one event loop make it refuse new ones.
-const maxHolderCount = 1 << 15
-
 type limiter = admission.Limiter[*transaction]
 
 // admitter moves a first lock call through stateDelayed, and passes marks to the limiter of its class.
@@ -102,12 +99,16 @@ func measureCall(call *pb.Call) (rowCount, byteCount int) {
 // shouldRefuse runs before anything is allocated for call. It spares a resume.
 func (a *admitter) shouldRefuse(call *pb.Call, selected *limiter, request admission.Request) bool {
 	freeTxnCount := a.routes.cluster.Limits.MaxOpenTransactions/a.context.LoopCount - a.txns.getCount()
-	return call.GetResume() == nil && (a.limiters.GetHolderCount() >= maxHolderCount || a.txns.programBudget.shouldRefuse(selected.GetClassName()) ||
+	return call.GetResume() == nil && (a.txns.programBudget.shouldRefuse(selected.GetClassName()) ||
 		selected.ShouldRefuse(request, max(freeTxnCount, 0)))
 }
 
 func makeOverloadedEnding(refuser *limiter) ending {
-	return ending{outcome: model.OutcomeOverloaded, retryAfter: refuser.EstimateDelay()}
+	end := ending{outcome: model.OutcomeOverloaded, retryAfter: refuser.EstimateDelay()}
+	if refuser.IsAtHolderLimit() {
+		end.detail = fmt.Sprintf("%d transactions of this event loop hold locks, and a failover could not reclaim more", admission.MaxHolderCount)
+	}
+	return end
 }
 
 // admitFirstCall starts or delays txn. A call without a limit first waits for the route

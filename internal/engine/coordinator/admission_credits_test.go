@@ -80,9 +80,29 @@ func TestSilenceOfAClientGrowsItsWindowSlowly(t *testing.T) {
 		}
 	}
 	grantUntil(c.Context.Now() + 5*time.Second)
-	require.Less(t, c.admitter.limiters.GetHolderCount(), backlogCount/4)
+	require.Greater(t, len(backlog), backlogCount*3/4)
 	grantUntil(c.Context.Now() + 5*time.Second)
-	require.Equal(t, backlogCount, c.admitter.limiters.GetHolderCount(), "all members of a barrier must start")
+	require.Empty(t, backlog, "all members of a barrier must start")
+}
+
+func TestHoldersBeyondWhatAFailoverReclaimsAreRefused(t *testing.T) {
+	c := newTestCoordinator()
+	client, bystander := newAdmissionClient(c, "batch"), newAdmissionClient(c, "booking")
+	admitted := bystander.fillWindow()
+	var holder *transaction
+	for index := range admission.MaxHolderCount {
+		holder = client.beginTxn(&pb.Call{NoWait: true})
+		require.NotNil(t, holder, "holder %d", index)
+		grantRequest(c, holder)
+	}
+	require.Nil(t, client.beginTxn(new(pb.Call)))
+	require.Equal(t, pb.Outcome_OUTCOME_OVERLOADED, client.lastReply.GetOutcome())
+	require.Contains(t, client.lastReply.GetDetail(), "hold locks")
+	c.txns.fail(admitted[0], ending{outcome: model.OutcomeCanceled})
+	require.Equal(t, pb.Outcome_OUTCOME_OVERLOADED, bystander.lastReply.GetOutcome(), "the delayed call")
+
+	c.txns.fail(holder, ending{outcome: model.OutcomeCanceled})
+	require.NotNil(t, client.beginTxn(new(pb.Call)))
 }
 
 func TestStatsIncludeTheBacklogOfClients(t *testing.T) {

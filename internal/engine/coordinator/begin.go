@@ -61,6 +61,8 @@ func (s *Session) beginTxn(input *Input, call *pb.Call) {
 	} else if end := c.resumes.startResume(txn, call); end.outcome != model.OutcomeOpen {
 		s.txns.Delete(txn.client.handle)
 		s.refuseBegin(call, end)
+	} else {
+		txn.ticket.ReportLocks()
 	}
 	c.scheduleCheck()
 	if txn.lifecycle.isDelayed() {
