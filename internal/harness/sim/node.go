@@ -95,6 +95,27 @@ func (n *node) crashProcess() {
 	n.disk.Crash(n.random.Rand)
 	n.network.dropFramesOf(n)
 	n.disconnectClients()
+	if n.plan.refusesDials {
+		n.refuseDials()
+	}
+}
+
+// refuseDials makes a crash that of the process only. For an election timeout, the peers' dials then show that it has ended.
+func (n *node) refuseDials() {
+	const redialInterval = 100 * time.Millisecond
+	for delay := n.random.drawDuration(redialInterval); delay < n.cluster.Timers.Election; delay += redialInterval {
+		n.world.schedule(delay, func() {
+			if !n.isRunning() {
+				n.reportRefusal()
+			}
+		})
+	}
+}
+
+func (n *node) reportRefusal() {
+	for l := range n.listLoops {
+		l.post(func() { l.engine.Replication().HandlePeerExit(n.id) })
+	}
 }
 
 func (n *node) disconnectClients() {

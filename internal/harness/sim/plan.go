@@ -42,6 +42,8 @@ type plan struct {
 	hasClockDrift     bool
 	// keepsClockSteps lets a wall-clock step outlast a restart, so that package verify must find the clock offsets.
 	keepsClockSteps bool
+	// refusesDials makes each crash that of a process, whose machine then refuses connections.
+	refusesDials bool
 
 	faultInterval                    time.Duration
 	duplicatePercent, reorderPercent int
@@ -111,6 +113,7 @@ func drawPlan(random randomSource) plan {
 		maxLogEntries:     random.IntN(2) * random.drawInt(4, 100),
 		hasClockDrift:     random.drawBool(70),
 		keepsClockSteps:   random.drawBool(20),
+		refusesDials:      random.drawBool(50),
 
 		faultInterval: random.drawLogUniform(200*time.Millisecond, 4*time.Second),
 	}

@@ -27,7 +27,8 @@ func findScriptViolation(t *testing.T, bug seededbug.Bug, body func(*script)) Re
 				body(s)
 			})
 		}
-		if result := runWith(bug); len(result.Violations) > 0 {
+		// A script that has missed its interleaving may leave a node down, which is no finding of bug.
+		if result := runWith(bug); len(result.Violations) > 0 && result.Violations[0].Promise != Liveness {
 			t.Logf("seed %d: the oracle reports %s", seed, result.Violations[0].Promise)
 			require.NoError(t, new(runWith("")).Err())
 			return result

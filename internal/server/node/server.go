@@ -169,6 +169,12 @@ func (s *server) openListener(address string, descriptorShare float64) (net.List
 	return newLimitedListener(listener.(*net.TCPListener), descriptorShare, s.options.Logger), nil
 }
 
+func (s *server) reportPeerExit(peer model.NodeID) {
+	for _, loop := range s.loops {
+		loop.PostUrgent(func() { loop.Replication().HandlePeerExit(peer) })
+	}
+}
+
 func (s *server) startLoops() error {
 	listener, err := s.openListener(s.addresses.PeerAddress, peerDescriptorShare)
 	if err != nil {
@@ -178,7 +184,7 @@ func (s *server) startLoops() error {
 	s.links = transport.New(listener, transport.Options{
 		Cluster: s.options.Cluster, Node: s.options.Node, Handler: frameDemultiplexer{s.group, &s.peerCalls},
 		Logger: s.options.Logger, TLS: s.peerTLS, ReportFailure: s.reportFailure, Version: s.directory.version,
-		StoredIncarnations: s.readIncarnationRecord(), IncarnationChanges: incarnationChanges,
+		StoredIncarnations: s.readIncarnationRecord(), IncarnationChanges: incarnationChanges, ReportRefusal: s.reportPeerExit,
 	})
 	s.startIncarnationRecord(incarnationChanges)
 	s.addCleanup(s.links.Close)

@@ -2,9 +2,11 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -142,6 +144,9 @@ func (d *dialer) startDial(l *link, timeout time.Duration, onFinished func()) {
 		cancel()
 		if err != nil {
 			t.options.Logger.Debug("cannot dial peer", "peer", l.peer, "error", err)
+			if errors.Is(err, syscall.ECONNREFUSED) && t.options.ReportRefusal != nil {
+				t.options.ReportRefusal(l.peer)
+			}
 			return
 		}
 		t.runSocket(dialed, func(opened *socket) error {

@@ -44,6 +44,8 @@ type Options struct {
 	Version *clusterversion.Tracker
 	// ReportFailure gets an error that matches ErrReplaced, after which the node must stop. It must not block.
 	ReportFailure func(error)
+	// ReportRefusal, if not nil, gets each peer whose address refuses a connection. It must not block.
+	ReportRefusal func(peer model.NodeID)
 	// StoredIncarnations is the last result of ListIncarnations in an earlier run, or nil. It must not be modified.
 	StoredIncarnations map[model.NodeID]PeerIncarnations
 	// IncarnationChanges is notified when the result of ListIncarnations changes. It may be nil.
