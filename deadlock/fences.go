@@ -15,6 +15,9 @@ const (
 	maxFencePollInterval = 200 * time.Millisecond
 )
 
+// fencePollCost is that of a repeated poll in Scheduler.fencePolls. Thousands of fences can wait for one silent shard.
+const fencePollCost = 50 * time.Microsecond
+
 // fenceRole says how a fence learns that its transaction holds nothing on any shard.
 type fenceRole uint8
 
@@ -155,7 +158,9 @@ func (t *fenceTable) pollFence(txn TxnID, f *fence, interval time.Duration) {
 		if !t.env.isClosed && t.fences.Get(txn) == f {
 			t.sendReleaseNotices(txn, f.unconfirmed, noticeQuery, f.bulkFlag)
 			t.env.host.SendToCoordinator(Message{&lockLoss{f.bulkFlag, txn}})
-			t.pollFence(txn, f, min(2*interval, maxFencePollInterval))
+			polls, now := &t.env.options.Scheduler.fencePolls, t.env.host.Now()
+			polls.addExpense(now, fencePollCost)
+			t.pollFence(txn, f, max(min(2*interval, maxFencePollInterval), polls.getDelay(now)))
 		}
 	})
 }

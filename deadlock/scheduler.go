@@ -8,10 +8,10 @@ const maxBatchesPerTurn = 8
 // Scheduler paces the long jobs and the bulk resolutions of the Detectors that run on one goroutine.
 // With limits for each Detector, the delay of the goroutine's other input would grow with their number.
 type Scheduler struct {
-	schedule    func(delay time.Duration, callback func())
-	resolutions resolutionQueue
-	replyDelays map[replySource]time.Duration // see pinDurations
-	scouts      budget
+	schedule           func(delay time.Duration, callback func())
+	resolutions        resolutionQueue
+	replyDelays        map[replySource]time.Duration // see pinDurations
+	scouts, fencePolls budget
 	// jobs has a timer for runTurn exactly while it is not empty.
 	jobs []job
 }

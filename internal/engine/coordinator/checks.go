@@ -51,14 +51,13 @@ func (c *Coordinator) scheduleCheck() {
 
 func (c *Coordinator) checkTxns() {
 	c.maxAges = MaxAges{}
-	now, isDraining := c.Context.Now(), c.claims.replacingShards != nil
-	isConfirmed := make([]bool, c.Cluster.ShardCount)
+	now, isConfirmed := c.Context.Now(), make([]bool, c.Cluster.ShardCount)
 	for index := len(c.txns.list) - 1; index >= 0; index = min(index, len(c.txns.list)) - 1 {
 		parked := &c.txns.parked[index]
 		if parked.state == stateLocking && !isConfirmed[parked.shard] {
 			isConfirmed[parked.shard] = c.routes.confirmQueueRoute(parked.shard)
 		}
-		if now < parked.dueTime && !isDraining && (parked.state != stateLocking || isConfirmed[parked.shard]) {
+		if now < parked.dueTime && (parked.state != stateLocking || isConfirmed[parked.shard]) {
 			c.maxAges.addAge(parked.state, now-parked.periodStart)
 		} else {
 			c.checkTxn(c.txns.list[index])
@@ -69,10 +68,11 @@ func (c *Coordinator) checkTxns() {
 
 func (c *Coordinator) checkTxn(txn *transaction) {
 	c.txns.unparkTxn(txn)
+	isPolling := false
 	if txn.lifecycle.isResuming() {
 		c.resumes.checkResume(txn)
 	} else {
-		c.claims.queryOwner(txn)
+		isPolling = c.claims.queryOwner(txn)
 	}
 	if txn.lifecycle.hasLockCall() || txn.isAwaitingRoute() {
 		c.locks.checkCall(txn)
@@ -82,7 +82,9 @@ func (c *Coordinator) checkTxn(txn *transaction) {
 	c.locks.scheduleOverdueCheck(txn)
 	c.scheduleExpiry(txn)
 	c.maxAges.addAge(txn.lifecycle.state, c.Context.Now()-txn.limits.periodStart)
-	c.txns.parkIfWaiting(txn)
+	if !isPolling {
+		c.txns.parkIfWaiting(txn)
+	}
 }
 
 // confirmQueueRoute is confirmRoute for a request that shard has queued.

@@ -14,6 +14,10 @@ func (c *Coordinator) SetDraining(isDraining bool) {
 		c.claims.replacingShards = nil
 	} else if c.claims.replacingShards == nil {
 		c.claims.replacingShards = map[*transaction][]model.ShardID{}
+		for txn := range c.txns.listTxns {
+			c.txns.unparkTxn(txn)
+			txn.retries.ownerQueryChangeCount = 0
+		}
 	}
 }
 
@@ -21,20 +25,30 @@ func (d *claimDriver) isAwaitingSuccessor(txn *transaction) bool {
 	return d.replacingShards != nil && txn.client.isResumable && !txn.held.isEmpty() && !txn.lifecycle.isCommitting()
 }
 
-// queryOwner asks only one shard until that has reported a later owner.
-func (d *claimDriver) queryOwner(txn *transaction) {
+// queryOwner asks only one shard, which holds the query, until that has reported a later owner.
+// It reports whether the next check must call it again, as it must for the others: they may lack the transaction.
+func (d *claimDriver) queryOwner(txn *transaction) (isPolling bool) {
 	if !d.isAwaitingSuccessor(txn) {
-		return
+		return false
 	}
-	shards := d.listUnclaimedShards(txn)
-	if len(d.replacingShards[txn]) == 0 || len(shards) == 0 { // A pending request may have left the last unclaimed shard.
-		shards = []model.ShardID{txn.held.participants[0].shard}
+	makeQuery := func(shard model.ShardID) *wire.Claim {
+		return &wire.Claim{Txn: txn.id, Owner: txn.owner, Epoch: d.routes.GetEpoch(shard), Action: wire.ActionQueryOwner}
+	}
+	first, shards := txn.held.participants[0].shard, d.listUnclaimedShards(txn)
+	if len(d.replacingShards[txn]) == 0 {
+		d.routes.sendIfChanged(first, txn.retries.ownerQueryChangeCount, makeQuery(first))
+		txn.retries.ownerQueryChangeCount = d.routes.GetChangeCount()
+		return d.routes.GetEpoch(first) == 0
+	}
+	if len(shards) == 0 { // A pending request may have left the last unclaimed shard.
+		shards = []model.ShardID{first}
 	}
 	for _, shard := range shards {
 		if d.routes.confirmRoute(shard) {
-			d.routes.Send(shard, &wire.Claim{Txn: txn.id, Owner: txn.owner, Epoch: d.routes.GetEpoch(shard), Action: wire.ActionQueryOwner})
+			d.routes.Send(shard, makeQuery(shard))
 		}
 	}
+	return true
 }
 
 // listUnclaimedShards returns the shards of the locks and the pending request of txn that have not reported a later owner.

@@ -2,10 +2,12 @@ package coordinator
 
 import "time"
 
-// retryCounters counts the periodic checks at which a transaction's requests made no progress.
+// retryCounters has what the periodic checks remember of a transaction's requests.
 type retryCounters struct {
 	// unreachableChecks counts the consecutive checks at which the pending call had no route.
 	unreachableChecks int32
+	// ownerQueryChangeCount is for shardRoutes.sendIfChanged, in claimDriver.queryOwner.
+	ownerQueryChangeCount uint64
 }
 
 // countRouteCheck returns for how long the pending call has had no route. It counts

@@ -37,6 +37,8 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 	if claim.Action == wire.ActionQueryOwner {
 		if restrictions.isReplaced(claim.Txn, claim.Owner) {
 			k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimReplaced})
+		} else if k.txns.find(claim.Txn) != nil {
+			k.txns.held.holdMessage(claim.Txn, makeOwnMessage(k.env.context, k.env.shard, claim))
 		}
 		return
 	}

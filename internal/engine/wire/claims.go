@@ -81,7 +81,7 @@ const (
 	ActionUnreserve
 	// ActionQueryCancel gets ClaimCanceled, or else ClaimLockLost, after which no cancel is confirmed.
 	ActionQueryCancel
-	// ActionQueryOwner gets ClaimReplaced if the shard has replicated a later owner, and otherwise no reply.
+	// ActionQueryOwner gets ClaimReplaced once the shard has replicated a later owner. It is dropped if the table lacks the transaction.
 	ActionQueryOwner
 )
 

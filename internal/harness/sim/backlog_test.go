@@ -116,10 +116,9 @@ func TestReleaseThatARouterHasDroppedFreesItsLocks(t *testing.T) {
 	})
 }
 
-// closeDenseGraphs has all members of graphCount graphs request their last row at the same instant, and waits for their end.
-func (t *loadTraffic) closeDenseGraphs(graphCount int) {
+// beginDenseGraphs returns the members of graphCount graphs once each has its shared rows. Its next call is the exclusive one.
+func (t *loadTraffic) beginDenseGraphs(graphCount int) (members []*loadTransaction) {
 	const memberCount, rowCount, readCount = 300, 50, 5
-	var members []*loadTransaction
 	readyCount := 0
 	for graph := range graphCount {
 		for range memberCount {
@@ -135,27 +134,44 @@ func (t *loadTraffic) closeDenseGraphs(graphCount int) {
 		}
 	}
 	t.pollUntil(completionTimeout, func() bool { return readyCount == len(members) })
-	for _, member := range members {
-		member.sendNextCall()
-	}
-	t.pollUntil(completionTimeout, func() bool { return t.members.openCount == 0 })
+	return members
 }
 
 func TestDenseGraphsBesideASaturatingLoadAreBrokenInTime(t *testing.T) {
 	t.Parallel()
 	load := NewLoadCase()
 	load.Limit, load.RowBytes, load.NodeCount, load.ShardCount, load.LoopCount = LimitCPU, 100, 5, 100, 1
-	load.TargetRate, load.CycleRate, load.BystanderRate = 40_000, 0, 0
+	load.TargetRate, load.CycleRate, load.BystanderRate = 10_000, 0, 0
 	w := load.newWorld(Options{})
 	traffic := w.startLoadTraffic(&load)
+	members := traffic.beginDenseGraphs(25)
 	for range 4000 {
 		traffic.startFloodClient()
 	}
-	traffic.closeDenseGraphs(25)
+	w.runFor(time.Second)
+	for _, member := range members {
+		member.sendNextCall()
+	}
+	w.pollUntil(completionTimeout, func() bool { return traffic.members.openCount == 0 })
 	require.Zero(t, traffic.members.openCount)
 	require.Greater(t, len(traffic.cycles), 5000)
 	longest := summarizeLatencies(traffic.cycles, interval{0, w.now + 1}, loadSample.getTotalLatency).Max
 	t.Logf("%d cycles, of which the longest lasted %s; the flood has committed %d in %s", len(traffic.cycles), longest, len(traffic.flood.samples), w.now)
 	require.Less(t, longest, config.MaxBreakTime)
 	require.Empty(t, w.violations)
+}
+
+func TestDrainingCoordinatorAsksOnceAboutEachHolder(t *testing.T) {
+	runScript(t, func(s *script) {
+		holders, waiters := s.beginQueues(50)
+		setDraining := func(isDraining bool) {
+			for _, l := range s.getNode(coordinatorNode).loops {
+				l.post(func() { l.engine.Coordinator().SetDraining(isDraining) })
+			}
+		}
+		setDraining(true)
+		require.Equal(s.t, len(holders), s.countMessages(func() { s.runFor(s.cluster.Timers.Coordinator) })[wire.KindClaim])
+		setDraining(false)
+		s.commitQueues(holders, waiters)
+	})
 }

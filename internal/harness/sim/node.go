@@ -104,7 +104,7 @@ func (n *node) crashProcess() {
 func (n *node) refuseDials() {
 	const redialInterval = 100 * time.Millisecond
 	for delay := n.random.drawDuration(redialInterval); delay < n.cluster.Timers.Election; delay += redialInterval {
-		n.world.schedule(delay, func() {
+		n.schedule(delay, func() {
 			if !n.isRunning() {
 				n.reportRefusal()
 			}
