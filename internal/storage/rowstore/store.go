@@ -59,6 +59,7 @@ type Store struct {
 	stagingDirectory string
 	// These are the constants of the same names, except in tests.
 	minValueFileBytes      int64
+	fileBytesPerStepRow    int64
 	minSweptRows           int
 	maxSegmentKeyCount     int
 	chainCompactionTimeout time.Duration
@@ -118,6 +119,7 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 		caches:                 cacheBudget{maxBytes: max(options.CacheBytes, 0) / 8 * 7},
 		maxSegmentKeyCount:     maxSegmentKeyCount,
 		minValueFileBytes:      minValueFileBytes,
+		fileBytesPerStepRow:    fileBytesPerStepRow,
 		minSweptRows:           minSweptRows,
 		chainCompactionTimeout: chainCompactionTimeout,
 		scrubPositionInterval:  scrubPositionInterval,

@@ -39,6 +39,8 @@ type sweep struct {
 	estimates map[uint64]compressionEstimate
 	// inlineRatio is the size of the shard's tables divided by liveBytes, as of the first step. It is not stored.
 	inlineRatio float64
+	// prepaidRows is the part of the next checkpoints' work that the last step has done. It is not stored.
+	prepaidRows int
 }
 
 // finish returns the files that are still needed, and the next sweep. It compares sizes on disk.

@@ -27,6 +27,14 @@ const (
 	// It relocates at most this multiple of its own bytes, or minValueFileBytes, because other checkpoints wait for it.
 	maxRelocationRatio = 2
 
+	// In a large shard, one step does the work of up to maxStepRatio checkpoints: a row for each fileBytesPerStepRow of the files.
+	// That is a hundredth of a shard of 1 KB rows, so one read finds several of the victims' values, instead of one.
+	maxStepRatio, fileBytesPerStepRow = 16, 128 << 10
+	// Such a step may relocate this much for each of its rows.
+	relocatedBytesPerStepRow = 128
+	// maxRelocationWindowBytes bounds the memory of a step.
+	maxRelocationWindowBytes = 32 << 20
+
 	// If the tables are over maxInlineRatio times the large values, lookups cost less than a scan.
 	maxInlineRatio = 4
 	// A checkpoint then looks up lookupRatio times its own large values. That also passes all before half are overwritten.
@@ -81,17 +89,31 @@ func (v *shardValues) newCollector(rows *stagedFile, written *layer, canRead boo
 		live, c.hasLastLookups, c.fatalError = c.lookUpValues(store.minSweptRows*valuefile.MinValueBytes + lookupRatio*written.largeValueBytes)
 		c.stored, c.remainingRows, c.maxRelocatedBytes = store.newRowCursor(shard, live, false), math.MaxInt, math.MaxInt
 	default:
-		iterator, _ := store.database.NewIter(&pebble.IterOptions{ // It has no failure.
-			LowerBound: makeKey(shard, chunk.RowSpace, nil), UpperBound: makeKey(shard, chunk.RecordSpace, nil),
-		})
-		c.stored = store.newRowCursor(shard, iterator, false)
-		c.stored.seekKey(c.sweep.nextKey)
-		c.remainingRows = store.minSweptRows + sweptRowsPerRow*written.rows.entryCount + written.rows.usedBytes/writtenBytesPerSwept
-		c.remainingInlineBytes = inlineSweepRatio * max(written.rows.usedBytes, int(c.sweep.inlineRatio*float64(written.largeValueBytes)))
-		c.maxRelocatedBytes = max(maxRelocationRatio*written.rows.usedBytes, minValueFileBytes)
+		if c.planScan(written); c.stored == nil {
+			return c
+		}
 	}
 	c.stored.needsValue = func(pointer valuefile.Pointer) bool { return c.sweep.victims[pointer.FileNumber] }
 	return c
+}
+
+// planScan opens c.stored and sets its limits, unless an earlier step has done this checkpoint's work.
+func (c *valueCollector) planScan(written *layer) {
+	store, shard := c.appender.store, c.appender.shard
+	dueRows := store.minSweptRows + sweptRowsPerRow*written.rows.entryCount + written.rows.usedBytes/writtenBytesPerSwept
+	if c.sweep.prepaidRows > 0 {
+		c.sweep.prepaidRows -= dueRows
+		return
+	}
+	stepRatio := min(max(int(sumValueBytes(store.values.listFiles(shard))/store.fileBytesPerStepRow)/max(dueRows, 1), 1), maxStepRatio)
+	c.remainingRows, c.sweep.prepaidRows = stepRatio*dueRows, (stepRatio-1)*dueRows
+	c.remainingInlineBytes = stepRatio * inlineSweepRatio * max(written.rows.usedBytes, int(c.sweep.inlineRatio*float64(written.largeValueBytes)))
+	c.maxRelocatedBytes = max(maxRelocationRatio*written.rows.usedBytes, minValueFileBytes) + c.sweep.prepaidRows*relocatedBytesPerStepRow
+	iterator, _ := store.database.NewIter(&pebble.IterOptions{ // It has no failure.
+		LowerBound: makeKey(shard, chunk.RowSpace, nil), UpperBound: makeKey(shard, chunk.RecordSpace, nil),
+	})
+	c.stored = store.newRowCursor(shard, iterator, false)
+	c.stored.seekKey(c.sweep.nextKey)
 }
 
 // startSweep leaves usages empty if no file has ended. A sweep that has met a damaged table uses lookups until the repair.
@@ -173,7 +195,7 @@ func (c *valueCollector) visitStoredRow() error {
 		c.countLiveValue(c.stored.getKey(), pointer)
 		return nil
 	}
-	c.stored.limit = storage.PageLimit{RowCount: c.remainingRows, ByteCount: min(c.maxRelocatedBytes-c.relocatedBytes, minReadAheadBytes)}
+	c.stored.limit = storage.PageLimit{RowCount: c.remainingRows, ByteCount: min(c.maxRelocatedBytes-c.relocatedBytes, maxRelocationWindowBytes)}
 	value, err := c.stored.readValue()
 	if err != nil { // The file stays, because an operator may restore it.
 		c.countLiveValue(c.stored.getKey(), pointer)
@@ -209,6 +231,8 @@ func (c *valueCollector) finish() ([]valuefile.Info, error) {
 	if !c.sweep.usesLookups {
 		if isComplete = !c.stored.isValid(); !isComplete {
 			c.sweep.nextKey = bytes.Clone(c.stored.getKey())
+			// A step that has ended at its limit of bytes pauses the sweep only for the rows that it has visited.
+			c.sweep.prepaidRows -= c.remainingRows
 		}
 	}
 	damage, fatalError := store.classifyReadError(shard, cmp.Or(c.readError, c.stored.close()))

@@ -152,6 +152,27 @@ func TestEveryStepOfASweepKeepsAllRows(t *testing.T) {
 	require.Less(t, sumLengths(rows.shared.values.listAllFiles()), int64(3*rowCount*largeValueBytes))
 }
 
+func TestStepsThatDoTheWorkOfSeveralCheckpointsKeepSpaceBounded(t *testing.T) {
+	t.Parallel()
+	const rowCount, checkpointRowCount = 2000, 10
+	rows := openLargeRows(t, vfs.NewMem())
+	rows.shared.minSweptRows, rows.shared.fileBytesPerStepRow = 3, 4<<10
+	rows.loadRows(rowCount)
+	pausedCount := 0
+	for range 3 * rowCount / checkpointRowCount {
+		for range checkpointRowCount {
+			rows.writeRow(rows.random.IntN(rowCount))
+		}
+		rows.commitRows()
+		if rows.shared.getShardValues(0).sweep.prepaidRows > 0 {
+			pausedCount++
+		}
+		require.Less(t, float64(rows.shared.values.sumDiskBytes())/(rowCount*largeValueBytes), 1.25*maxSpaceRatio)
+	}
+	require.Greater(t, pausedCount, rowCount/checkpointRowCount)
+	rows.requireRows(rows.replica.OpenRowView(), rows.expected)
+}
+
 func TestDeletionsAndSmallValuesReleaseFiles(t *testing.T) {
 	t.Parallel()
 	rows := openLargeRows(t, vfs.Default)
