@@ -12,6 +12,8 @@ const (
 	wideFanOutCost   = budgetWindow / 2
 	maxWideHolders   = 128
 	minReportCost    = budgetWindow / 8
+	// wideProbeCost is that of each holder, in Scheduler.wideProbes.
+	wideProbeCost = 50 * time.Microsecond
 	// costPerEntry, for each holder or wait, takes over on locks with thousands of them.
 	costPerEntry = 10 * time.Microsecond
 )

@@ -3,6 +3,7 @@ package deadlock
 import (
 	"maps"
 	"slices"
+	"time"
 )
 
 const (
@@ -54,6 +55,9 @@ func (s *probeSender) fanOut(lock *vertex, template probe) {
 	lock.budgets.fanOuts.addExpense(s.env.host.Now(), lock.getFanOutCost())
 	if lock.holderCount > 1 {
 		lock.sharedFanOutCount++
+	}
+	if lock.isWidelyShared() {
+		s.env.options.Scheduler.wideProbes.addExpense(s.env.host.Now(), time.Duration(min(lock.holderCount, maxWideHolders))*wideProbeCost)
 	}
 }
 

@@ -61,7 +61,9 @@ func (c *chaser) admitFanOut(lock *vertex) bool {
 	if lock.holderCount == 0 {
 		c.graph.listHolders(lock)
 	}
-	if lock.suspension.isSuspended || lock.sharedFanOutCount >= lock.getMaxSharedFanOuts() || lock.budgets.fanOuts.getDelay(c.env.host.Now()) > 0 {
+	now := c.env.host.Now()
+	if lock.suspension.isSuspended || lock.sharedFanOutCount >= lock.getMaxSharedFanOuts() || lock.budgets.fanOuts.getDelay(now) > 0 ||
+		lock.isWidelyShared() && c.env.options.Scheduler.wideProbes.getDelay(now) > 0 {
 		c.suspender.suspendProbes(lock)
 		return false
 	}

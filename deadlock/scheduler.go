@@ -12,6 +12,8 @@ type Scheduler struct {
 	resolutions        resolutionQueue
 	replyDelays        map[replySource]time.Duration // see pinDurations
 	scouts, fencePolls budget
+	// wideProbes is shared by the widely shared locks. Beyond it they sweep, which costs far less on dense graphs.
+	wideProbes budget
 	// jobs has a timer for runTurn exactly while it is not empty.
 	jobs []job
 }

@@ -39,6 +39,14 @@ func (a *txnAuditor) requestAudits(isSelected func(model.NodeID) bool) {
 	}
 }
 
+// start audits the transactions of a table that has just opened, in its first sweep. The previous table may have missed their releases.
+func (a *txnAuditor) start() {
+	a.requestAudits(selectAllNodes)
+	for coordinator := range a.txns.owners.Keys {
+		a.txns.owners.Get(coordinator).sweepCount = 1
+	}
+}
+
 func selectAllNodes(model.NodeID) bool { return true }
 
 func (a *txnAuditor) addSuspect(txn *transaction) { a.suspects = append(a.suspects, txn.ID) }
@@ -116,6 +124,8 @@ func (a *txnAuditor) handleReply(reply *wire.LivenessReply) {
 // endOrphan handles a transaction that the sender of reply does not run. Unless that is prepared, it is a suspect until it has ended.
 func (a *txnAuditor) endOrphan(txn *transaction, reply *wire.LivenessReply) {
 	switch {
+	case reply.MayBeResumed && !txn.State.isFenced && txn.State.isLiveIn(phasePrepared): // A victim that has prepared on only one shard has no fence (P3).
+		a.env.router.Send(txn.State.primary, &wire.VictimQuery{DecisionQuery: wire.DecisionQuery{Txn: txn.ID, Shard: a.env.shard}})
 	case reply.MayBeResumed && !txn.State.isFenced: // A fenced one may be a victim whose release was lost (P3).
 		a.dropOrphanedWait(txn)
 	case txn.State.isLiveIn(phasePrepared):

@@ -97,17 +97,18 @@ func (p *commitPrimary) handleDecisionAck(ack *wire.DecisionAck) {
 }
 
 // handleDecisionQuery presumes an abort: a commit is remembered until every participant has applied it, and a refused
-// transaction without locks here can never commit. It holds the query of any other.
+// victim or transaction without locks here can never commit. It holds the query of any other.
 func (p *commitPrimary) handleDecisionQuery(query *wire.DecisionQuery) {
 	id := query.Txn
 	txn, decision := p.txns.find(id), p.state.decisions.Get(id)
 	// A shard that is not a participant has prepared the call of an earlier owner.
 	isCommitted := decision != nil && slices.Contains(p.env.buffers.decodeCommit(decision).Participants, query.Shard)
 	hasNoLocks := txn == nil && !p.reclaims.isClaimExpected(id) || txn != nil && txn.State.isReleased()
+	isVictim := txn != nil && txn.State.phase == phaseFailed && txn.State.request.failure == model.OutcomeDeadlock
 	// Two owners may each have prepared on the other's primary, and would wait for each other.
 	hasOtherPrimary := txn != nil && txn.State.isLiveIn(phasePrepared)
 	switch {
-	case !isCommitted && !hasNoLocks && !hasOtherPrimary:
+	case !isCommitted && !hasNoLocks && !isVictim && !hasOtherPrimary:
 		p.txns.held.holdMessage(id, makeOwnMessage(p.env.context, p.env.shard, query))
 	case isCommitted || p.ensureRefusal(id, func() { p.handleDecisionQuery(query) }):
 		p.reclaims.closeTxn(id)

@@ -102,7 +102,7 @@ func (r *replica) openRestoredTable(openIndex uint64, content restoredLocks) {
 		r.table.primary.announceDecision(txn)
 	}
 	r.set.startSweeps()
-	r.table.auditor.requestAudits(selectAllNodes) // The previous table may have missed releases.
+	r.table.auditor.start()
 	r.markDirty()
 }
 

@@ -16,6 +16,11 @@ func init() {
 		return nil
 	}
 	setTableHandler(func(t *table, message *wire.AbandonNotice) { t.sweeper.handleAbandonNotice(message) })
+	setTableHandler(func(t *table, message *wire.VictimQuery) {
+		if known := t.restrictor.set.byTxn.Get(message.Txn); known.isRevoked || known.hasIntent || known.abortedAt != 0 {
+			t.primary.handleDecisionQuery(&message.DecisionQuery)
+		}
+	})
 	setTableHandler(func(t *table, message *wire.EndNotice) { t.auditor.handleEndNotice(message) })
 	setTableHandler(func(t *table, message *wire.LivenessReply) { t.auditor.handleReply(message) })
 }

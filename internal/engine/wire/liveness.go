@@ -12,6 +12,7 @@ const (
 	KindAbandonNotice
 	KindEndNotice
 	KindLossNotice
+	KindVictimQuery
 )
 
 // Kinds of the messages of liveness checks to coordinators.
@@ -26,6 +27,7 @@ func init() {
 	registerMessage[AbandonNotice]()
 	registerMessage[EndNotice]()
 	registerMessage[LossNotice]()
+	registerMessage[VictimQuery]()
 	registerMessage[LivenessQuery]()
 	registerMessage[LivenessPing]()
 }
@@ -148,3 +150,9 @@ func (*LossNotice) Kind() Kind { return KindLossNotice }
 
 // Code implements codec.Value.
 func (*LossNotice) Code(*codec.Codec) {}
+
+// VictimQuery is a DecisionQuery for a transaction that its client may still resume. The primary drops it unless it has revoked the transaction.
+type VictimQuery struct{ DecisionQuery }
+
+// Kind implements Message.
+func (*VictimQuery) Kind() Kind { return KindVictimQuery }

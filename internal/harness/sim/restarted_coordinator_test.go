@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -16,5 +18,37 @@ func TestLocksOutlastAnImmediateRestartOfTheirCoordinator(t *testing.T) {
 		s.runFor(s.cluster.Timers.Coordinator * 3 / 4)
 		holder.resumeOn(s.getNode(resumeNode))
 		s.requireCommitOutcome(model.OutcomeCommitted, holder)
+	})
+}
+
+func TestPreparedVictimDoesNotWaitForTheExpiryOfItsRestartedCoordinator(t *testing.T) {
+	runScript(t, func(s *script) {
+		survivor := s.beginAttempt(s.getNode(resumeNode), 1)
+		s.acquireLocks(survivor, exclusive, "{3}b")
+		victim, request := s.beginPreparedAhead()
+		releases := s.withholdMessages(anyNode, 1, "elease")
+		request.deliverMessages()
+		survivor.lockAndCommit("{0}a")
+		s.requireOutcome(model.OutcomeDeadlock, victim)
+		s.startFault((*faultInjector).crashNode, coordinatorNode)()
+		restartTime := s.now
+		releases.removeInterceptor()
+		s.network.reportReset(s.getNode(4), s.getNode(1))
+		s.requireOutcome(model.OutcomeCommitted, survivor)
+		require.Less(s.t, s.now-restartTime, s.cluster.Timers.Coordinator*3/4)
+	})
+}
+
+func TestPreparedCallOutlastsAnImmediateRestartOfItsCoordinator(t *testing.T) {
+	runScript(t, func(s *script) {
+		caller, request := s.beginPreparedAhead()
+		queries := s.observeMessages(1, 4, "VictimQuery")
+		caller.connection.isClosed = true
+		s.startFault((*faultInjector).crashNode, coordinatorNode)()
+		request.removeInterceptor()
+		queries.waitForMessages(1)
+		s.runFor(settleTime)
+		require.Len(s.t, s.locks.tables[0].grants, 1)
+		caller.end(model.OutcomeLockLost)
 	})
 }
