@@ -109,9 +109,10 @@ func (f *fragmenter) flushTransfers(route wire.Route, isAppend bool) {
 
 // IsTransferringAppend reports whether a fragmented append, or the time to acknowledge it, explains the silence of the node's log.
 func (l *Link) IsTransferringAppend() bool {
+	const maxAppendSyncTime = 100 * time.Millisecond
 	f := &l.fragmenter
 	return slices.ContainsFunc(f.transfers, func(pending transfer) bool { return pending.isAppend() }) ||
-		len(l.inFlight) > 0 && l.inFlight[0].sendTime <= f.lastAppendTime || l.links.context.Now() < f.appendArrivalTime+stallTimeout
+		len(l.inFlight) > 0 && l.inFlight[0].sendTime <= f.lastAppendTime || l.links.context.Now() < f.appendArrivalTime+maxAppendSyncTime
 }
 
 func (f *fragmenter) addTransfer(added transfer) {

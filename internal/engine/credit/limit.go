@@ -18,7 +18,7 @@ const (
 	ResourceLink
 	// ResourceDebt is a backlog of checkpoints or compactions.
 	ResourceDebt
-	// ResourceFollowerLag is a healthy follower that would otherwise need a replica copy.
+	// ResourceFollowerLag is a follower that has used up its LagBudget.
 	ResourceFollowerLag
 )
 

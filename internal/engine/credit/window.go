@@ -17,7 +17,6 @@ const (
 	maxWindowBytes  = 16 << 20
 	// maxPauseTrips bounds the wait after a value that exceeded its window. No sample arrives meanwhile that could end it.
 	maxPauseTrips = 8
-	stallTimeout  = 100 * time.Millisecond
 
 	// A disk may queue one piece of background work beside the log. A link also has bursts from clients, and a busy
 	// virtual network queues packets long before it is full.
@@ -113,15 +112,6 @@ func NewWindow(context *loop.Context, node model.NodeID) *Window {
 
 // GetSize returns the size of the window in bytes.
 func (w *Window) GetSize() int { return w.sizeBytes }
-
-// IsStalled reports whether the node has returned no credit for much longer than the node of reference needs.
-// That bridges the time until a failure or a health score shows. A node that is merely slow still returns credit.
-func (w *Window) IsStalled(reference *Window) bool {
-	return w.getSilence() > stallTimeout+2*max(reference.roundTrip, reference.getSilence())
-}
-
-// HasStopped reports whether the node has returned no credit for longer than a saturated one takes.
-func (w *Window) HasStopped() bool { return w.getSilence() > 10*stallTimeout }
 
 func (w *Window) getSilence() time.Duration {
 	if w.getUsedBytes() == 0 {

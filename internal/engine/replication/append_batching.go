@@ -49,8 +49,8 @@ func (s *appendStream) isSpare() bool {
 	voters := s.leader.log.membership.Voters
 	// A learner must catch up to be promoted.
 	return slices.Contains(voters, s.node) && hasQuorum(voters, func(node model.NodeID) bool {
-		if node == s.leader.env.self {
-			return true
+		if own := s.leader.streams.get(node); node == s.leader.env.self {
+			return !own.lacksCredit && own.backlogBytes == 0
 		}
 		if s.leader.followers.get(node).isOccupied && !s.leader.followers.get(s.node).isOccupied {
 			return false // Only a follower that is ahead can win the next election.

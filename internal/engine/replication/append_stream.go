@@ -10,6 +10,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/replication/retention"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
@@ -21,6 +22,18 @@ const maxCatchUpBytes = 64 << 10
 // maxOverdraftBytes bounds what a window's streams send without credit, of backlogs that block their shards. A link that is
 // merely long carries that in one round trip, where a window that has shrunk would need dozens.
 const maxOverdraftBytes = 4 << 20
+
+// lagGraceTicks lets a member that has returned reach its full rate, before that can limit its shard.
+const lagGraceTicks = 30
+
+// backlogResult is the outcome of appendStream.sendBacklog.
+type backlogResult uint8
+
+const (
+	backlogNotReady backlogResult = iota
+	backlogLacksCredit
+	backlogSent
+)
 
 // sentAppend is an append that holds credit.
 type sentAppend struct {
@@ -36,7 +49,8 @@ type sentAppend struct {
 type appendStream struct {
 	leader *leadership
 	node   model.NodeID
-	window *credit.Window
+	budget *credit.LagBudget
+	window *credit.Window // of budget
 	link   *credit.Link
 
 	inFlight []sentAppend
@@ -46,10 +60,10 @@ type appendStream struct {
 	// The backlog has the entries after sentIndex through backlogIndex, if backlogBytes is not 0.
 	sentIndex, backlogIndex uint64
 	backlogBytes            int
-	// lagCreditBytes may be proposed while the member lags.
-	lagCreditBytes int
-	isScheduled    bool // the stream is in creditPool.backlogged
-	batch          appendBatch
+	// graceTicks remain until the shard waits for a member that was absent.
+	graceTicks  int
+	isScheduled bool // the stream is in creditPool.backlogged
+	batch       appendBatch
 	// reader is nil until the backlog needs it, and search while the library sends the entries.
 	reader *retention.Reader
 	search *logSearch
@@ -67,15 +81,23 @@ func (s *appendStream) findLimit(byteCount int) credit.Limit {
 	return limit
 }
 
-// findHealthyLimit is findLimit for a member that the quorum does not need. One that catches up may lag.
-func (s *appendStream) findHealthyLimit(byteCount int) credit.Limit {
+// isLagBounded reports whether the shard slows down for the member once that has used up its budget. No leader leaves itself behind.
+func (s *appendStream) isLagBounded() bool {
+	return s.node == s.leader.env.self || s.graceTicks == 0 && !s.budget.IsSilent()
+}
+
+// runTick leaves a member behind that counts as failed. The retained log keeps its entries.
+func (s *appendStream) runTick(member *follower) {
 	switch {
-	case s.backlogBytes == 0 && !s.lacksCredit:
-		return s.findCreditLimit(credit.Foreground, byteCount)
-	case s.lagCreditBytes < 0 && s.isLagging():
-		return credit.Limit{Node: s.node, Resource: credit.ResourceFollowerLag}
+	case !member.isResponsive() || s.budget.IsSilent() || member.isBehindLog || member.health == health.Avoided:
+		s.graceTicks = lagGraceTicks
+	case member.isCaughtUp:
+		s.graceTicks = 0
 	default:
-		return credit.Limit{}
+		s.graceTicks = max(s.graceTicks-1, 0)
+	}
+	if member.unresponsiveTicks > s.leader.env.electionTicks { // The other replicas on its node may still work, and need the credit.
+		s.restart()
 	}
 }
 
@@ -165,35 +187,37 @@ func (s *appendStream) readUnsent() (storage.LogRange, error) {
 
 func (s *appendStream) sendEntries(base storage.LogPosition, entries []raftpb.Entry) {
 	log := s.leader.log
+	if s.node == s.leader.env.self {
+		s.writeOwnEntries(entries)
+		return
+	}
 	s.transmitAppend(credit.CatchUp, &raftpb.Message{
 		Type: raftpb.MsgApp, To: uint64(s.node), Term: log.getTerm(),
 		Index: base.Index, LogTerm: base.Term, Entries: entries, Commit: log.getCommitIndex(),
 	})
 }
 
-func (s *appendStream) setBacklogBytes(byteCount int) { s.backlogBytes = byteCount }
-
 // sendBacklog sends one append if there is a backlog and credit for it. No Ready may be unhandled.
-func (s *appendStream) sendBacklog() (isSent bool) {
+func (s *appendStream) sendBacklog() backlogResult {
 	if s.backlogBytes == 0 || s.leader.transfer.withholdsEntriesFrom(s.node) {
-		return false
+		return backlogNotReady
 	}
 	unsent, err := s.readUnsent()
 	switch {
 	case errors.Is(err, retention.ErrPending):
-		return false
+		return backlogNotReady
 	case s.search != nil && (err != nil || s.search.isForeign(unsent.Base)):
 		s.requestSnapshot()
-		return false
+		return backlogNotReady
 	case err != nil:
 		s.restart()
-		return false
+		return backlogNotReady
 	case s.search != nil && s.search.isProbing:
 		if !s.search.isProbeSent {
 			s.search.isProbeSent = true
 			s.sendEntries(unsent.Base, nil)
 		}
-		return false
+		return backlogNotReady
 	}
 	maxBytes := min(max(s.window.GetFreeBytes(credit.CatchUp), 0), maxCatchUpBytes)
 	mayOverdraw := s.isBacklogBlockingShard() && s.window.GetFreeBytes(credit.CatchUp) > -maxOverdraftBytes
@@ -203,7 +227,7 @@ func (s *appendStream) sendBacklog() (isSent bool) {
 	entries := limitEntries(unsent.Entries[:storage.CountEntriesBelow(unsent.Entries, s.backlogIndex+1)], maxBytes)
 	byteCount := sumEntryBytes(entries)
 	if !mayOverdraw && s.findCreditLimit(credit.CatchUp, byteCount).IsReached() {
-		return false
+		return backlogLacksCredit
 	}
 	if s.sendEntries(unsent.Base, entries); mayOverdraw {
 		s.link.FlushAppends(wire.Route(s.leader.peers.state.shard))
@@ -211,20 +235,24 @@ func (s *appendStream) sendBacklog() (isSent bool) {
 	if s.search != nil {
 		s.extendSearchBacklog()
 	} else {
-		s.setBacklogBytes(s.backlogBytes - byteCount)
+		s.backlogBytes -= byteCount
 	}
 	s.leader.transfer.advance()
-	return true
+	return backlogSent
 }
 
 // isBacklogBlockingShard reports whether entries that need no credit wait for the backlog: fences, the opening of a lock
 // table, or its handover. New values still wait for credit, so that happens only after a failure, an election or a transfer.
 func (s *appendStream) isBacklogBlockingShard() bool {
 	leader, voters := s.leader, s.leader.log.membership.Voters
-	return s.node == leader.transfer.target || slices.Contains(voters, s.node) && !leader.followers.hasQuorum(voters, func(f *follower) bool {
+	return s.node == leader.transfer.target || slices.Contains(voters, s.node) && !hasQuorum(voters, func(node model.NodeID) bool {
+		other := leader.streams.get(node)
+		if node == leader.env.self || other.backlogBytes > 0 {
+			return other.backlogBytes == 0
+		}
 		// A follower that neither has the entries nor is receiving them needs a replica copy.
-		other := leader.streams.get(f.node)
-		return f.isResponsive() && other.backlogBytes == 0 && (f.isCaughtUp || len(other.inFlight) > 0 && !f.isSlow())
+		f := leader.followers.get(node)
+		return f.isResponsive() && (f.isCaughtUp || len(other.inFlight) > 0 && !f.isSlow())
 	})
 }
 
@@ -236,31 +264,13 @@ func (s *appendStream) handleAcknowledgment(index uint64, receipt syncReceipt) {
 		sent := s.inFlight[0]
 		s.inFlight = removeFirst(s.inFlight)
 		s.window.Release(sent.traffic, sent.byteCount)
-		s.addLagCredit(sent.byteCount)
+		s.budget.Acknowledge(sent.byteCount)
 		if sent.lastIndex == index {
 			s.window.AddSample(credit.Sample{
 				ByteCount: sent.byteCount, SendTime: sent.sendTime, SyncDelay: receipt.Delay, SyncBytes: receipt.ByteCount, InputDelay: receipt.InputDelay,
 				IsLinkPaced: sent.isLinkPaced,
 			})
 		}
-	}
-}
-
-// getRelativeLag returns the backlog as a multiple of its target, a quarter of the entries that stay in memory.
-func (s *appendStream) getRelativeLag() float64 {
-	return 4 * float64(s.backlogBytes) / float64(s.leader.env.maxMemoryLogBytes)
-}
-
-func (s *appendStream) isLagging() bool {
-	return s.backlogBytes > 0 && s.search == nil && s.getRelativeLag() > 0.5
-}
-
-// addLagCredit ties the shard's rate to that of a lagging member: equal at the target lag, and at least half of it beyond.
-func (s *appendStream) addLagCredit(acknowledgedBytes int) {
-	if s.isLagging() {
-		s.lagCreditBytes += int(float64(acknowledgedBytes) * max(2-s.getRelativeLag(), 0.5))
-	} else {
-		s.lagCreditBytes = 0
 	}
 }
 
@@ -276,8 +286,7 @@ func (s *appendStream) restart() {
 // reset drops the backlog, and returns the credit of the appends in flight.
 func (s *appendStream) reset() {
 	s.releaseAppends()
-	s.setBacklogBytes(0)
-	s.backlogIndex, s.lagCreditBytes, s.reader, s.search = 0, 0, nil, nil
+	s.backlogIndex, s.backlogBytes, s.reader, s.search = 0, 0, nil, nil
 }
 
 func (s *appendStream) releaseAppends() {

@@ -124,7 +124,7 @@ func (c *checkpointer) truncateReleasedEntries() uint64 {
 // Segments are released oldest first, so these entries would otherwise retain all later ones of every shard.
 func (c *checkpointer) relocateEntries() {
 	state, memory := c.log.state, &c.log.memory
-	if state.getReclaimIndex() == 0 || c.env.tickCount < c.nextRelocationTick {
+	if state.getReclaimIndex() == 0 || c.log.deferredCount > 0 || c.env.tickCount < c.nextRelocationTick {
 		return
 	}
 	if detached := c.log.detachedEntries; len(detached) > 0 {
@@ -154,7 +154,7 @@ func (c *checkpointer) trimMemoryLog() {
 		maxBytes, reclaimIndex = maxBytes+log.recoveredBytes, 0
 	}
 	excessIndex := log.memory.findExcessIndex(maxBytes)
-	c.releasedIndex = log.retained.Release(c.listHolds(), max(excessIndex, reclaimIndex), log.applied.Index)
+	c.releasedIndex = log.retained.Release(c.listHolds(), max(excessIndex, reclaimIndex), min(log.applied.Index, log.getWrittenIndex()))
 	if c.applier.hasRows {
 		log.memory.discardPrefix(c.releasedIndex)
 	} else {

@@ -7,8 +7,6 @@ import (
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
-	"github.com/edgechase/edgechase/internal/engine/health"
-	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -29,19 +27,20 @@ func (r *syncReceipt) Code(c *codec.Codec) {
 	codec.Int(c, &r.InputDelay)
 }
 
-// creditPool has the windows that all leaders of a Host share, one for each node with a replica of their shards.
+// creditPool has the credit that all leaders of a Host share, for each node with a replica of their shards.
 type creditPool struct {
-	windows map[model.NodeID]*credit.Window
-	// backlogged is served in turns.
+	budgets map[model.NodeID]*credit.LagBudget
+	// backlogged is served in turns. lagging has the budgets of those that wait for credit.
 	backlogged []*appendStream
+	lagging    []*credit.LagBudget
 	reserving  []*streamSet
 }
 
-func (p *creditPool) getWindow(context *loop.Context, node model.NodeID) *credit.Window {
-	if p.windows[node] == nil {
-		p.windows[node] = credit.NewWindow(context, node)
+func (p *creditPool) getBudget(links *credit.Links, node model.NodeID) *credit.LagBudget {
+	if p.budgets[node] == nil {
+		p.budgets[node] = credit.NewLagBudget(links.Get(node))
 	}
-	return p.windows[node]
+	return p.budgets[node]
 }
 
 func (p *creditPool) scheduleBacklog(stream *appendStream) {
@@ -57,16 +56,26 @@ func (p *creditPool) finishFlush() {
 		set.cancelReservations()
 	}
 	p.reserving = p.reserving[:0]
+	for _, budget := range p.lagging {
+		budget.BacklogBytes = 0
+	}
+	p.lagging = p.lagging[:0]
 	waitingCount := 0
 	for index := 0; index < len(p.backlogged); index++ {
-		switch stream := p.backlogged[index]; {
-		case stream.sendBacklog():
+		stream := p.backlogged[index]
+		result := stream.sendBacklog()
+		switch {
+		case result == backlogSent:
 			p.backlogged = append(p.backlogged, stream)
 		case stream.backlogBytes > 0:
 			p.backlogged[waitingCount] = stream
 			waitingCount++
 		default:
 			stream.isScheduled = false
+		}
+		if result == backlogLacksCredit {
+			stream.budget.BacklogBytes += stream.backlogBytes
+			p.lagging = append(p.lagging, stream.budget)
 		}
 	}
 	p.backlogged = slices.Delete(p.backlogged, waitingCount, len(p.backlogged))
@@ -87,7 +96,8 @@ func (s *streamSet) get(node model.NodeID) *appendStream {
 		}
 	}
 	env := s.leader.env
-	s.known = append(s.known, &appendStream{leader: s.leader, node: node, window: env.credits.getWindow(env.context, node), link: env.links.Get(node)})
+	budget := env.credits.getBudget(env.links, node)
+	s.known = append(s.known, &appendStream{leader: s.leader, node: node, budget: budget, window: budget.Window, link: env.links.Get(node)})
 	return s.known[len(s.known)-1]
 }
 
@@ -101,8 +111,8 @@ func (s *streamSet) findSearching(node model.NodeID) *appendStream {
 	return nil
 }
 
-// findLimit requires credit from the leader and a quorum. That quorum has no backlog, so a fence that follows waits for none.
-// It also waits for every other healthy follower, which would otherwise fall behind until it needed a replica copy.
+// findLimit requires credit from a quorum, with or without the leader. That quorum has no backlog, so a fence that follows waits for none.
+// The other members may lag by their credit.LagBudget.
 func (s *streamSet) findLimit(byteCount int) (limit credit.Limit) {
 	self, voters := s.leader.env.self, s.leader.log.membership.Voters
 	if s.leader.proposals.isBlocked() {
@@ -110,12 +120,9 @@ func (s *streamSet) findLimit(byteCount int) (limit credit.Limit) {
 	}
 	creditCount := 0
 	for _, node := range voters {
-		switch found := s.get(node).findLimit(byteCount); {
-		case !found.IsReached():
+		if found := s.get(node).findLimit(byteCount); !found.IsReached() {
 			creditCount++
-		case node == self:
-			return found
-		default:
+		} else if limit.Node != self {
 			limit = found
 		}
 	}
@@ -123,25 +130,11 @@ func (s *streamSet) findLimit(byteCount int) (limit credit.Limit) {
 		return limit
 	}
 	for _, stream := range s.known {
-		if limit = stream.findHealthyLimit(byteCount); limit.IsReached() && !s.isSlow(stream) {
+		if limit = stream.budget.FindLimit(); limit.IsReached() && stream.isLagBounded() {
 			return limit
 		}
 	}
 	return credit.Limit{}
-}
-
-// isSlow reports whether the shard leaves a follower behind, instead of slowing down to its rate.
-func (s *streamSet) isSlow(stream *appendStream) bool {
-	member := s.leader.followers.get(stream.node)
-	if !member.isResponsive() || member.health == health.Avoided {
-		return true
-	}
-	if stream.isLagging() && !stream.window.HasStopped() { // A few short stalls would use up the entries that stay in memory.
-		return false
-	}
-	return !stream.link.IsTransferringAppend() && hasQuorum(s.leader.log.membership.Voters, func(node model.NodeID) bool {
-		return stream.window.IsStalled(s.get(node).window)
-	})
 }
 
 // reserveCredit must follow a findLimit that found none.
@@ -152,9 +145,9 @@ func (s *streamSet) reserveCredit(byteCount int) {
 	for _, stream := range s.known {
 		if stream.lacksCredit = stream.findLimit(byteCount).IsReached(); !stream.lacksCredit {
 			stream.reserveCredit(byteCount)
-		} else if stream.isLagging() {
-			// What was proposed while the follower counted as slow is not owed.
-			stream.lagCreditBytes = max(stream.lagCreditBytes, 0) - byteCount
+		}
+		if stream.isLagBounded() {
+			stream.budget.Acquire(byteCount)
 		}
 	}
 }
@@ -187,11 +180,10 @@ func (s *streamSet) removeAll() {
 	}
 }
 
-// runTick takes the credit back from a replica that has stopped answering, because the others on its node may still work.
 func (s *streamSet) runTick() {
 	for _, stream := range s.known {
-		if stream.node != s.leader.env.self && s.leader.followers.get(stream.node).unresponsiveTicks > s.leader.env.electionTicks {
-			stream.restart()
+		if stream.node != s.leader.env.self {
+			stream.runTick(s.leader.followers.get(stream.node))
 		}
 	}
 }

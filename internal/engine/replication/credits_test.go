@@ -48,32 +48,60 @@ func TestEntriesWithoutCreditCommitInOneRoundTripBehindAFullWindow(t *testing.T)
 	require.Equal(t, lastIndex, log.getCommitIndex())
 }
 
-func TestCreditWaitsForTheLeadersOwnDisk(t *testing.T) {
+func TestLeadersOwnDiskLagsOnlyWithinItsBudget(t *testing.T) {
 	c, leader := newIdleCluster(t)
-	leader.node.diskDelay = 200 * time.Millisecond
-	proposeWithCredit(leader)
+	c.writeEntries(creditTestEntryBytes, 2*time.Second)
+	leader.node.disk.log.SetStalled(true)
+	log := &leader.node.host.findReplica(0).log
+	require.EqualValues(t, 1, c.writeEntries(creditTestEntryBytes, 300*time.Millisecond))
+	require.Equal(t, log.memory.getLastIndex(), log.getCommitIndex())
+	require.Positive(t, log.deferredCount)
+	c.writeEntries(creditTestEntryBytes, 300*time.Millisecond)
+	require.Equal(t, credit.Limit{Node: leader.node.id, Resource: credit.ResourceFollowerLag}, leader.group.FindCreditLimit(1))
+	leader.node.disk.log.SetStalled(false)
 	c.runFor(100 * time.Millisecond)
-	require.Equal(t, credit.Limit{Node: leader.node.id, Resource: credit.ResourceDisk}, leader.group.FindCreditLimit(1))
-	c.runFor(200 * time.Millisecond)
 	require.False(t, leader.group.FindCreditLimit(1).IsReached())
+	require.Zero(t, log.deferredCount)
 }
 
-func TestFailedFollowerStopsCreditOnlyUntilItCountsAsSlow(t *testing.T) {
+// Entries that are in the leader's memory only must not count toward a quorum.
+func TestLeaderAcknowledgesNoEntryBeforeItsOwnSync(t *testing.T) {
+	c, leader := newIdleCluster(t)
+	c.writeEntries(creditTestEntryBytes, 2*time.Second)
+	leader.node.disk.log.SetStalled(true)
+	c.writeEntries(creditTestEntryBytes, 100*time.Millisecond)
+	log := &leader.node.host.findReplica(0).log
+	commitIndex := log.getCommitIndex()
+	c.isolateNode(3)
+	c.writeEntries(creditTestEntryBytes, 100*time.Millisecond)
+	require.Greater(t, log.memory.getLastIndex(), commitIndex)
+	require.Equal(t, commitIndex, log.getCommitIndex())
+	leader.node.disk.log.SetStalled(false)
+	c.runFor(20 * time.Millisecond)
+	require.Equal(t, log.memory.getLastIndex(), log.getCommitIndex())
+}
+
+func TestFailedFollowerStopsNoCredit(t *testing.T) {
 	c, leader := newIdleCluster(t)
 	follower := c.getNode(leader.node.id%3 + 1)
+	c.writeEntries(creditTestEntryBytes, 2*time.Second)
 	follower.crash()
-	require.Positive(t, proposeWithCredit(leader))
-	const stallTimeout = 100 * time.Millisecond
-	c.runFor(stallTimeout / 2)
-	require.Equal(t, follower.id, leader.group.FindCreditLimit(1).Node)
-	c.runFor(stallTimeout)
-	for range 40 {
-		require.Positive(t, proposeWithCredit(leader))
-		c.runFor(50 * time.Millisecond)
-	}
+	require.EqualValues(t, 1, c.writeEntries(creditTestEntryBytes, 5*time.Second))
 	follower.start()
+	require.EqualValues(t, 1, c.writeEntries(creditTestEntryBytes, 5*time.Second))
 	c.isLoadStopped = false
 	c.requireConvergence()
+}
+
+func TestStallsOfAFollowerStopNoCredit(t *testing.T) {
+	c, leader := newIdleCluster(t)
+	follower := c.getNode(leader.node.id%3 + 1)
+	for _, stall := range []time.Duration{50, 150, 300, 450, 1000} {
+		require.EqualValues(t, 1, c.writeEntries(creditTestEntryBytes, 2*time.Second))
+		follower.disk.log.SetStalled(true)
+		require.EqualValues(t, 1, c.writeEntries(creditTestEntryBytes, stall*time.Millisecond), stall)
+		follower.disk.log.SetStalled(false)
+	}
 }
 
 func TestBacklogOfAnAvoidedFollowerNeedsNoCreditOnceTheOtherFails(t *testing.T) {

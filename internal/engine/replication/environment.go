@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
@@ -31,6 +33,9 @@ type environment struct {
 	maxMemoryLogBytes int
 	holdBuffer        []retention.Hold
 	retentionStats    retention.Stats
+
+	// reportedLags has the highest heartbeatFields.Lag of this tick, and that of the previous one.
+	reportedLags [2]time.Duration
 
 	syncs   syncQueue
 	credits creditPool

@@ -57,6 +57,8 @@ type testCluster struct {
 	skipsCreation   bool                          // otherwise, an operator requests the creation of all shards after each start
 	laneDelays      [wire.LaneCount]time.Duration // added to networkDelay
 	sentBytes       int
+	// creditedEntryBytes, unless it is 0, is the size of the entries that the load adds while it has credit.
+	creditedEntryBytes int
 	// bulkByteDelay is the transfer time of each byte on wire.LaneBulk, and bulkFrameSizes has the frames there.
 	bulkByteDelay  time.Duration
 	bulkFrameSizes []int

@@ -9,6 +9,7 @@ import (
 // leadership is one term of this replica as the leader.
 type leadership struct {
 	env     *environment
+	driver  *raftDriver
 	raft    *raftnode.Node
 	log     *replicaLog
 	peers   *peerSet
@@ -28,10 +29,9 @@ type leadership struct {
 	announcementCount int
 }
 
-func newLeadership(
-	env *environment, node *raftnode.Node, log *replicaLog, peers *peerSet, applier *applier, snapshots *snapshotSender,
-) *leadership {
-	l := &leadership{env: env, raft: node, log: log, peers: peers, applier: applier, snapshots: snapshots}
+func newLeadership(driver *raftDriver) *leadership {
+	env, node, log, peers, applier := driver.env, driver.raft, driver.log, driver.peers, driver.applier
+	l := &leadership{env: env, driver: driver, raft: node, log: log, peers: peers, applier: applier, snapshots: driver.snapshots}
 	l.proposals = proposalQueue{env: env, raft: node, log: log, peers: peers}
 	if pending := log.findPendingMembership(log.memory.getLastIndex()); pending != nil {
 		l.proposals.barrierIndex = pending.Position.Index

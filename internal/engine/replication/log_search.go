@@ -38,10 +38,10 @@ func (s *appendStream) probeIndex(index uint64) {
 func (s *appendStream) extendSearchBacklog() {
 	s.backlogIndex = s.leader.log.memory.getLastIndex()
 	if s.search.isProbing || s.sentIndex < s.backlogIndex {
-		s.setBacklogBytes(maxReplicaLogBytes)
+		s.backlogBytes = maxReplicaLogBytes
 		s.leader.env.credits.scheduleBacklog(s)
 	} else {
-		s.setBacklogBytes(0)
+		s.backlogBytes = 0
 	}
 }
 

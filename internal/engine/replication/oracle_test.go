@@ -166,6 +166,10 @@ func (n *testNode) proposeOnLeaders() {
 	for shard := range n.cluster.shards {
 		if m := n.machines[model.ShardID(shard)]; m != nil && m.leadership != nil {
 			m.proposeEntry()
+			if byteCount := n.cluster.creditedEntryBytes; byteCount > 0 && !m.group.FindCreditLimit(byteCount).IsReached() {
+				m.group.ReserveCredit(byteCount)
+				m.proposePaddedEntry(byteCount)
+			}
 		}
 	}
 }

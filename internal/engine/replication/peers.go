@@ -146,7 +146,10 @@ func (p *peerSet) sendToAll(nodes []model.NodeID, message *raftpb.Message) {
 
 func (p *peerSet) sendHeartbeat(message *raftpb.Message, log *replicaLog) {
 	setSendTime(message, p.env.context.Now())
-	p.env.outbound.Heartbeat = heartbeatFields{ReplicatedIndex: log.replicatedIndex, Holds: log.holds, AbsentVoter: p.absentVoter, Silences: p.silences}
+	p.env.outbound.Heartbeat = heartbeatFields{
+		ReplicatedIndex: log.replicatedIndex, Holds: log.holds, AbsentVoter: p.absentVoter, Silences: p.silences,
+		Lag: p.env.credits.getBudget(p.env.links, model.NodeID(message.To)).GetLag(),
+	}
 	p.sendRaftMessage(message)
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
-	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -57,7 +56,7 @@ func (d *raftDriver) startLeading() {
 	assertInvariant(d.recovery.phase == recoveryComplete, "a recovering replica does not lead")
 	d.env.stats.ElectionsWon++
 	d.env.context.ClusterHistory = d.log.state.history.Cluster
-	d.leadership = newLeadership(d.env, d.raft, d.log, d.peers, d.applier, d.snapshots)
+	d.leadership = newLeadership(d)
 	d.election.recordLeaderContact(d.log.getTerm())
 	d.raft.SendHeartbeats()
 	if d.applier.hasRows {
@@ -70,6 +69,7 @@ func (d *raftDriver) stopLeading() {
 		return
 	}
 	d.snapshots.cancelOffers()
+	d.leadership.streams.get(d.env.self).writeOwnBacklog()
 	d.leadership.streams.removeAll()
 	d.leadership, d.confirmations = nil, confirmationQueue{}
 	d.earlierLeases.assumeRenewal()
@@ -122,6 +122,7 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 			d.log.replicatedIndex, d.log.holds = heartbeat.ReplicatedIndex, heartbeat.Holds
 		}
 		d.peers.absentVoter, d.peers.silences = heartbeat.AbsentVoter, append(d.peers.silences[:0], heartbeat.Silences...)
+		d.env.reportedLags[0] = max(d.env.reportedLags[0], heartbeat.Lag)
 	case raftpb.MsgHeartbeatResp:
 		sendTime := takeSendTime(message)
 		if len(d.confirmations.waiters) > 0 { // the library may not see the response
@@ -210,18 +211,26 @@ func (d *raftDriver) handleReady(ready *raft.Ready) {
 	for index := range ready.Messages {
 		switch message := &ready.Messages[index]; {
 		case message.Type == raftpb.MsgStorageAppend:
-			d.log.appendEntries(message.Entries, hasNewVote)
-			d.applier.appendedBytes += sumEntryBytes(message.Entries[:storage.CountEntriesBelow(message.Entries, hardState.Commit+1)])
-			if d.leadership != nil && len(message.Entries) > 0 {
-				d.leadership.streams.get(d.env.self).recordAppend(credit.Foreground, message.Entries)
-			}
-			d.recovery.checkCatchUp()
-			d.scheduleResponses(message.Responses)
+			d.handleStorageAppend(message, hasNewVote)
 		case message.Type == raftpb.MsgStorageApply: // the applier reads the log directly
 		case message.To != raftnode.PlaceholderID:
 			d.sendMessage(message)
 		}
 	}
+}
+
+func (d *raftDriver) handleStorageAppend(message *raftpb.Message, hasNewVote bool) {
+	entries, responses := message.Entries, message.Responses
+	if d.leadership == nil || len(entries) == 0 {
+		d.log.appendEntries(entries, hasNewVote)
+	} else if d.leadership.streams.get(d.env.self).appendOwnEntries(entries, hasNewVote) {
+		responses = slices.DeleteFunc(responses, func(response raftpb.Message) bool {
+			return response.Type == raftpb.MsgAppResp && response.To == uint64(d.env.self)
+		})
+	}
+	d.applier.appendedBytes += sumEntryBytes(entries[:storage.CountEntriesBelow(entries, d.log.getCommitIndex()+1)])
+	d.recovery.checkCatchUp()
+	d.scheduleResponses(responses)
 }
 
 // scheduleResponses delays only the responses that promise durability. In particular the library

@@ -35,6 +35,8 @@ type heartbeatFields struct {
 	Holds           []memberHold
 	AbsentVoter     model.NodeID // see peerSet.absentVoter
 	Silences        []silence
+	// Lag is credit.LagBudget.GetLag for the node of the follower.
+	Lag time.Duration
 	// The remaining fields describe the follower.
 	AcceptsLeadership bool
 	IsOccupied        bool
@@ -48,6 +50,7 @@ func (f *heartbeatFields) Code(c *codec.Codec) {
 	codec.Slice(c, &f.Holds, codec.Struct[memberHold])
 	codec.Int(c, &f.AbsentVoter)
 	codec.ReusedSlice(c, &f.Silences, codec.Struct)
+	codec.Int(c, &f.Lag)
 	codec.Bool(c, &f.AcceptsLeadership)
 	codec.Bool(c, &f.IsOccupied)
 	codec.Int(c, &f.Damage)

@@ -267,6 +267,18 @@ func TestRandomRetainedLogFaults(t *testing.T) {
 	})
 }
 
+// The load takes credit, so leaders and followers with slow disks have backlogs when the faults occur.
+func TestRandomFaultsWithBacklogs(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		f := newFaultInjector(t, seed)
+		f.creditedEntryBytes = 12 << 10
+		f.diskFaults = append(f.diskFaults, func(node *testNode) { node.diskDelay = f.drawDuration(300 * time.Millisecond) })
+		f.runFaults(40)
+		f.creditedEntryBytes = 0
+		f.requireConvergence()
+	})
+}
+
 func TestRandomCleanStops(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		f := newFaultInjector(t, seed)

@@ -16,6 +16,8 @@ import (
 type replicaLog struct {
 	state  *durableState
 	memory memoryLog
+	// deferredCount entries at the end of memory are not yet written. Only a leader has any.
+	deferredCount int
 	// retained has entries through memory.base, while a hold needs them.
 	retained *retention.Log
 
@@ -126,12 +128,33 @@ func (l *replicaLog) appendEntries(entries []raftpb.Entry, hasNewVote bool) {
 	}
 	assertInvariant(!l.hasUnusableEntries, "appended entries continue those on disk")
 	assertInvariant(len(entries) == 0 || entries[0].Index > l.applied.Index, "an applied entry is never replaced")
+	assertInvariant(len(entries) == 0 || l.deferredCount == 0, "entries are written in order")
 	l.recordPendingMemberships(entries)
 	// A membership entry is stored with the commit index, which covers the previous
 	// one. Otherwise a restarted replica could campaign with a quorum two changes old.
 	// The first entry is stored with the history that it makes binding.
 	l.state.appendEntries(entries, hasNewVote || l.isEmpty() || len(l.pendingMemberships) > 0)
 	l.memory.appendEntries(entries)
+}
+
+// deferEntries adds entries to the end of the memory only, unless appendEntries would store the state with them.
+func (l *replicaLog) deferEntries(entries []raftpb.Entry) (isDeferred bool) {
+	if l.isEmpty() || len(l.pendingMemberships) > 0 || slices.ContainsFunc(entries, func(entry raftpb.Entry) bool { return entry.Type != raftpb.EntryNormal }) {
+		return false
+	}
+	l.memory.appendEntries(entries)
+	l.deferredCount += len(entries)
+	return true
+}
+
+// writeDeferredEntries takes the oldest of them.
+func (l *replicaLog) writeDeferredEntries(entries []raftpb.Entry) {
+	l.state.appendEntries(entries, false)
+	l.deferredCount -= len(entries)
+}
+
+func (l *replicaLog) getWrittenIndex() uint64 {
+	return l.memory.getLastIndex() - uint64(l.deferredCount)
 }
 
 // recordPendingMemberships updates pendingMemberships for entries, which replace the end of the log.

@@ -131,6 +131,8 @@ func (w metricWriter) writeRaftMetrics(status *NodeStatus) {
 	w.writeGauge("raft_degraded_shards", "Led shards with too few replicas, or one that lags or is not usable.", float64(status.DegradedShards))
 	w.writeGauge("raft_critical_replicas", "Replicas whose shard stops if this node stops.", float64(stats.CriticalReplicas))
 	w.writeGauge("raft_memory_log_bytes", "Size of the log entries held in memory.", float64(stats.MemoryLogBytes))
+	w.writeGauge("raft_retained_log_bytes", "Size of the entries on disk for replicas that are down or lag.", float64(stats.RetainedLogBytes))
+	w.writeCounter("raft_retained_log_errors_total", "Failed writes and reads of those entries.", stats.RetainedLogErrors)
 	w.writeCounter("raft_elections_total", "Elections started.", stats.ElectionsStarted)
 	for cause := range replication.ElectionCauseCount {
 		w.withLabel("cause", cause.String()).writeCounter("raft_election_causes_total", "Elections started, by cause.", stats.ElectionsByCause[cause])
