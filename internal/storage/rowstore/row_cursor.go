@@ -18,7 +18,8 @@ const (
 	// minReadAheadBytes covers the delay between two pages of a small shard.
 	minReadAheadBytes = 4 << 20
 	// readAheadRatio bounds a window by the size of the values that its scan has used, because the scan may end at any row.
-	readAheadRatio = 2
+	// It is high, because a window of any size takes about one read for each checkpoint.
+	readAheadRatio = 8
 )
 
 // rowIterator is the part of pebble.Iterator that a rowCursor uses.
