@@ -150,6 +150,8 @@ func TestScanAppliesACheckpointThatItsViewLacks(t *testing.T) {
 		rows.ReadRow(rows.replica, fmt.Sprint("absent", number))
 	}
 	require.True(t, rows.getReplica().cache.preload.isScanning)
+	rows.commitRows() // The view shares the pages of this layer, but not those of the next.
+	rows.replica.ReadCached("keeps the cache")
 	rows.writeRow(1)
 	rows.writeRow(1000)
 	delete(rows.expected, "row000002")
