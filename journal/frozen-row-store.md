@@ -5,10 +5,14 @@ The cluster's commits fell to an eighth, while `status` said healthy and `cluste
 
 **Cause.** Only syncs of the Raft log and the event log counted as a stalled disk.
 
-**Fix.** While a checkpoint has lasted over 1 s, the row store writes and syncs a file of one byte every second. If that probe takes longer than `timers.disk_stall`,
+**Fix.** While a checkpoint is long, the row store repeatedly writes and syncs a file of one byte. If that probe takes longer than `timers.disk_stall`,
 the node is `disk-stalled`, and its replicas are not usable for `status`, `check-stop` and `/readyz`. The checkpoint's own age was rejected as the signal: a large or throttled one is long on a working disk.
 
-**Limits.** The report follows the first blocked checkpoint by up to 2 s plus `timers.disk_stall`. Only the reports change: the node keeps leading its shards, and its checkpoint debt still throttles writers until the thaw, or until an operator stops it.
+**Leaders.** At first only the reports changed, so the node kept leading, and its checkpoint debt throttled all writers. The probe now starts after 0.4 s, and one that is pending for 0.5 s
+counts as the node's sync latency. The node is then avoided like one with a frozen log: its leaders move with their locks, and [no commit waits for it](lag-budget.md).
+Treating it as `timers.disk_stall` does was rejected, because that ends terms after 5 s and loses the locks.
+
+**Limit.** The node still takes entries at the lowest rate that debt allows, 256 KiB/s from each event loop of a leader, so its log and memory grow until the thaw.
 
 **Tests.** `TestStalledDiskBlocksTheProbe`, `TestProbesFinishDuringALongCheckpoint`, `TestNodeIsReadyOnlyWithUsableVoters` and `TestNodeWithAStalledRowStoreIsDiskStalled`.
-`TestNodeWithAFrozenRowVolumeStopsLeading`, with `fsfreeze` on real processes, is the expected failure for the leadership. No fix of that was attempted.
+`TestNodeWithAFrozenRowVolumeStopsLeading` uses `fsfreeze` on real processes.

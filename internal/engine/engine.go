@@ -40,9 +40,10 @@ type Options struct {
 	// OnClusterTime, if not nil, is called once Context.HasClusterTime. No transaction may begin before:
 	// its ID would have an old Timestamp, and its commit record would expire at once.
 	OnClusterTime func()
-	// WriteScratchFile, ProbeDisk and GetRunQueueWait are those of health.Options.
+	// WriteScratchFile, ProbeDisk, GetRowProbeTime and GetRunQueueWait are those of health.Options.
 	WriteScratchFile func(byteCount int, done func())
 	ProbeDisk        func(byteCount int, done func(result time.Duration, err error))
+	GetRowProbeTime  func() time.Duration
 	GetRunQueueWait  func() health.RunQueueWait
 	// OnHealthChange, if not nil, is called when the node's health.Level has changed.
 	OnHealthChange func(health.Status)
@@ -105,7 +106,7 @@ func (e *Engine) startHealthAgent(options Options, events *eventLogMonitor) {
 		Context: options.Context, Cluster: options.Cluster, RaftLogSyncs: e.replication.GetSyncTimer(), EventLogSyncs: &events.timer,
 		ListRaftPeers: e.replication.ListPeers, GetLogBytes: options.Log.GetSyncedBytes, WriteScratchFile: options.WriteScratchFile,
 		GetRunQueueWait: options.GetRunQueueWait, ProbeDisk: options.ProbeDisk, OnPeerAvoided: e.coordinator.EndCongestionAt,
-		OnRoundTrip: e.shards.SetRoundTrip,
+		OnRoundTrip: e.shards.SetRoundTrip, GetRowProbeTime: options.GetRowProbeTime,
 		OnChange: func(status health.Status) {
 			e.healthLevel = status.Level
 			e.coordinator.SetAvoided(e.IsAvoided())

@@ -105,8 +105,6 @@ type Replica interface {
 
 // Export reads a replica in chunks of about 1 MiB, one call at a time.
 type Export interface {
-	// EstimateBytes returns the approximate size of all chunks. It may be 0 until the first ReadChunk completes.
-	EstimateBytes() int64
 	// ReadChunk must not be called again after an error.
 	ReadChunk(done func(chunk []byte, isLast bool, err error))
 	Close()

@@ -36,6 +36,9 @@ const minSharedCoreWait = 200 * time.Microsecond
 // It counts at all because it can stall while the preallocated Raft log works, as on a full disk.
 const eventLogDivisor = 4
 
+// minRowStallTime tells a frozen row store from one whose probe waits behind a checkpoint.
+const minRowStallTime = 500 * time.Millisecond
+
 // monitorRoute selects the event loop that runs a node's monitor.
 const monitorRoute wire.Route = 0
 
@@ -45,6 +48,8 @@ type Options struct {
 	Cluster *config.Cluster
 	// RaftLogSyncs and EventLogSyncs measure the logs of this loop.
 	RaftLogSyncs, EventLogSyncs *SyncTimer
+	// GetRowProbeTime, unless nil, returns the age of a pending one-byte write to the row store, which may have a volume of its own.
+	GetRowProbeTime func() time.Duration
 	// ListRaftPeers returns the other nodes that have a replica of one of this loop's shards.
 	ListRaftPeers func() []model.NodeID
 	// GetLogBytes returns the number of bytes that the node's Raft log has written.
@@ -96,6 +101,11 @@ func (a *Agent) runTick() {
 	context.CPUUsage = wait.Usage
 	sample.SyncLatency = max(a.options.RaftLogSyncs.takeSample(context.Now()), a.options.EventLogSyncs.takeSample(context.Now())/eventLogDivisor)
 	sample.StallTime = a.options.EventLogSyncs.getPendingTime(context.Now())
+	if getTime := a.options.GetRowProbeTime; getTime != nil {
+		if probeTime := getTime(); probeTime >= minRowStallTime {
+			sample.SyncLatency, sample.StallTime = max(sample.SyncLatency, probeTime), max(sample.StallTime, probeTime)
+		}
+	}
 	if a.monitor == nil {
 		context.SendOnLane(context.Node, wire.LaneControl, monitorRoute, &sample)
 		return

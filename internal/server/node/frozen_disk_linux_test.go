@@ -92,14 +92,8 @@ func TestNodeWithAFrozenRowVolumeStopsLeading(t *testing.T) {
 		_, err := store.RunSteps(ctx, client.TxnOptions{}, client.Put(makeKey(0), make([]byte, valueBytes)))
 		require.NoError(t, err)
 	}
+	startTime := time.Now()
+	waitForStatus(t, cluster, 2, func(status admin.NodeStatus) bool { return len(status.ServingShards) == 0 })
+	t.Logf("node 2 serves no shard after %v", time.Since(startTime))
 	waitForStatus(t, cluster, 2, func(status admin.NodeStatus) bool { return status.IsRowStoreStalled })
-	adminClient, err := admin.NewClient(cluster.Config)
-	require.NoError(t, err)
-	defer adminClient.Close()
-	knownissue.ExpectIntermittentFailure(t, "A node with a frozen rows/ volume keeps leading", func(expected require.TestingT) {
-		require.Eventually(expected, func() bool {
-			status, err := adminClient.GetNodeStatus(t.Context(), 2)
-			return err == nil && len(status.ServingShards) == 0
-		}, cluster.Config.Timers.DiskStall, 100*time.Millisecond, "node 2 still serves shards")
-	})
 }

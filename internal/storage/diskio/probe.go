@@ -3,7 +3,7 @@ package diskio
 import "time"
 
 // probeInterval is the pause between probes, and the least Stats.StallDuration that causes one.
-const probeInterval = time.Second
+const probeInterval = 400 * time.Millisecond
 
 // RunProbes calls probe, a small durable write, while a measured write is long. That write may be large or
 // throttled, so only Stats.ProbeDuration shows whether the disk is stalled. It returns after closed is closed.

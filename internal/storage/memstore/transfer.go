@@ -13,7 +13,6 @@ import (
 // exporter implements storage.Export.
 type exporter struct {
 	replica   *replica
-	sizeBytes int64
 	isDamaged bool             // the last chunk fails
 	pairs     []storage.Record // not yet exported; keys include the key space
 }
@@ -26,11 +25,7 @@ func (r *replica) OpenExport() storage.Export {
 	for _, record := range r.records {
 		pairs = append(pairs, storage.Record{Key: append([]byte{chunk.RecordSpace}, record.Key...), Value: record.Value})
 	}
-	var sizeBytes int64
-	for _, pair := range pairs {
-		sizeBytes += int64(len(pair.Key) + len(pair.Value))
-	}
-	return &exporter{replica: r, sizeBytes: sizeBytes, isDamaged: r.getDefects() != nil, pairs: pairs}
+	return &exporter{replica: r, isDamaged: r.getDefects() != nil, pairs: pairs}
 }
 
 func (e *exporter) ReadChunk(done func([]byte, bool, error)) {
@@ -46,8 +41,6 @@ func (e *exporter) ReadChunk(done func([]byte, bool, error)) {
 	}
 	handle.submitOperation(&handle.readQueue, func() { done(chunk.AppendChecksum(data), isLast, nil) })
 }
-
-func (e *exporter) EstimateBytes() int64 { return e.sizeBytes }
 
 func (e *exporter) Close() {}
 

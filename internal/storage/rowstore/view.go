@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -154,46 +153,15 @@ func (r *replica) ScanRecords(start, end []byte, limit int, descending bool, don
 }
 
 // exporter implements storage.Export.
-type exporter struct {
-	*view
-	dirtyBytes     int64
-	estimatedBytes *atomic.Int64
-}
+type exporter struct{ *view }
 
 func (r *replica) OpenExport() storage.Export {
-	opened := r.openView(makeKey(r.shard, chunk.RowSpace, nil), makeKey(r.shard, metadataSpace, nil))
-	return exporter{opened, int64(r.GetDirtyBytes()), new(atomic.Int64)}
-}
-
-func (e exporter) EstimateBytes() int64 { return e.estimatedBytes.Load() }
-
-// sumStoredBytes counts keys and values in full, as chunks do, and includes overwritten ones. It reads tables, so it runs off the loop.
-func (e exporter) sumStoredBytes() (byteCount int64, _ error) {
-	levels, err := e.replica.store.database.SSTables(pebble.WithKeyRangeFilter(e.bounds.LowerBound, e.bounds.UpperBound), pebble.WithProperties())
-	if err != nil {
-		return 0, err
-	}
-	for _, level := range levels {
-		for index := range level {
-			byteCount += int64(level[index].Properties.RawKeySize + level[index].Properties.RawValueSize)
-		}
-	}
-	for _, file := range e.replica.store.values.listFiles(e.replica.shard) {
-		byteCount += file.ValueBytes
-	}
-	return byteCount, nil
+	return exporter{r.openView(makeKey(r.shard, chunk.RowSpace, nil), makeKey(r.shard, metadataSpace, nil))}
 }
 
 func (e exporter) ReadChunk(done func([]byte, bool, error)) {
 	data, hasMore := chunk.Begin(), false
 	e.replica.runScan(func() (err error) {
-		if e.EstimateBytes() == 0 {
-			storedBytes, err := e.sumStoredBytes()
-			if err != nil {
-				return err
-			}
-			e.estimatedBytes.Store(e.dirtyBytes + storedBytes)
-		}
 		hasMore, err = e.readPairs(false, func(cursor *rowCursor) (bool, error) {
 			value, err := cursor.readValue()
 			if data = chunk.AppendPair(data, cursor.getKey()[shardPrefixBytes:], value); len(data) < chunk.TargetBytes {
