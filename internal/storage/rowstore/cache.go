@@ -20,7 +20,8 @@ const (
 // While their sum exceeds the limit, all advance by the same fraction of their size. So an entry stays
 // equally long in each of them, and a busy shard takes the memory of idle ones.
 type cacheBudget struct {
-	maxBytes int64
+	// maxBytes is what the block cache leaves.
+	maxBytes atomic.Int64
 	// usedBytes counts rows and key indexes, and indexBytes the latter.
 	usedBytes, indexBytes atomic.Int64
 	cacheCount            atomic.Int64
@@ -28,11 +29,19 @@ type cacheBudget struct {
 	evictingCount atomic.Int64
 }
 
-// getFreeIndexBytes lets the indexes displace most rows, because they save a read with a hundredth of the memory.
-func (b *cacheBudget) getFreeIndexBytes() int { return int(b.maxBytes/8*7 - b.indexBytes.Load()) }
+// getFreeIndexBytes lets locations displace most rows, because they save a read with a
+// hundredth of the memory. A filter saves only the reads of absent rows, so it leaves half.
+func (b *cacheBudget) getFreeIndexBytes(hasLocations bool) int {
+	if hasLocations {
+		return int(b.maxBytes.Load()/8*7 - b.indexBytes.Load())
+	}
+	return int(b.maxBytes.Load()/2 - b.indexBytes.Load())
+}
 
 // getPreloadBytes returns an equal share of the limit. A new leader's rows are as likely to be read as those that they displace.
-func (b *cacheBudget) getPreloadBytes() int { return int(b.maxBytes / max(b.cacheCount.Load(), 1)) }
+func (b *cacheBudget) getPreloadBytes() int {
+	return int(b.maxBytes.Load() / max(b.cacheCount.Load(), 1))
+}
 
 // rowCache holds recently used rows. Only a replica that serves reads has one.
 // Every write passes through it, so it is never stale.
@@ -55,14 +64,15 @@ func (r *replica) cacheRow(hash uint64, key []byte, value model.Value) {
 		return
 	}
 	budget, maxBytes := &r.store.caches, math.MaxInt
-	if budget.usedBytes.Load() > budget.maxBytes+budget.maxBytes/overshootDivisor {
+	limitBytes := budget.maxBytes.Load()
+	if budget.usedBytes.Load() > limitBytes+limitBytes/overshootDivisor {
 		maxBytes = 0
 	}
 	if r.cache.rows.reclaim(maxBytes, 2*addedBytes) {
 		r.cacheEpoch++
 	}
 	// Loops would contend for the counter if they reported every row.
-	if change := r.cache.getMemoryBytes() - r.cache.reportedBytes; max(change, -change) > min(maxPageBytes, int(budget.maxBytes>>12)) {
+	if change := r.cache.getMemoryBytes() - r.cache.reportedBytes; max(change, -change) > min(maxPageBytes, int(limitBytes>>12)) {
 		r.reportCacheBytes()
 		r.store.startEvictions()
 	}
@@ -102,7 +112,7 @@ func (r *replica) setCache(cache *rowCache) {
 // startEvictions begins a round on all loops if the caches exceed their limit, and none is in progress.
 func (s *Store) startEvictions() {
 	budget := &s.caches
-	if budget.usedBytes.Load() <= budget.maxBytes || !budget.evictingCount.CompareAndSwap(0, 1) {
+	if budget.usedBytes.Load() <= budget.maxBytes.Load() || !budget.evictingCount.CompareAndSwap(0, 1) {
 		return
 	}
 	s.mutex.Lock()

@@ -63,9 +63,21 @@ func TestBusyShardTakesTheWholeCacheButNotRowsThatAreRead(t *testing.T) {
 			require.True(t, isCached, "step %d, row %d", step, number)
 		}
 		cacheRows(busy, step*50, 50)
-		require.LessOrEqual(t, budget.usedBytes.Load(), budget.maxBytes)
+		require.LessOrEqual(t, budget.usedBytes.Load(), budget.maxBytes.Load())
 	}
-	require.Greater(t, int64(busy.(*replica).cache.getMemoryBytes()), budget.maxBytes*9/10)
+	require.Greater(t, int64(busy.(*replica).cache.getMemoryBytes()), budget.maxBytes.Load()*9/10)
+}
+
+func TestBlockCacheGrowsWithTheTablesAtTheExpenseOfRows(t *testing.T) {
+	t.Parallel()
+	const cacheBytes = 64 << 20
+	store := &Store{options: Options{CacheBytes: cacheBytes}}
+	store.openBlockCache()
+	defer store.blocks.Unref()
+	for tableBytes, expectedBytes := range map[int64]int64{0: cacheBytes / 8, 1 << 30: 16 << 20, 1 << 40: cacheBytes / 2} {
+		store.resizeBlockCache(tableBytes)
+		require.Equal(t, cacheBytes-expectedBytes, store.caches.maxBytes.Load())
+	}
 }
 
 func TestKeyFilterAnswersAbsentRowsAndHidesNone(t *testing.T) {

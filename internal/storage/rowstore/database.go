@@ -51,7 +51,7 @@ func (s *Store) makePebbleOptions(fileSystem vfs.FS) *pebble.Options {
 			BackgroundError: s.handleBackgroundError,
 			DataCorruption:  s.handleCorruption,
 		},
-		CacheSize:    max(s.options.CacheBytes-s.caches.maxBytes, 1<<20),
+		Cache:        s.blocks.Cache,
 		DisableWAL:   true,
 		MemTableSize: 64 << 10,
 		MaxOpenFiles: computeMaxOpenTables(),

@@ -198,6 +198,28 @@ func TestMissesOfOneLoopAreInFlightTogether(t *testing.T) {
 	readRows(3 * maxReadsPerLoop)
 }
 
+// A scan that merges several shards reads the first page of a shard again and again, until it reaches that shard's keys.
+func TestRepeatedPageReadsNoFurtherAhead(t *testing.T) {
+	t.Parallel()
+	const pageRowCount, repetitionCount = 50, 40
+	rows := openLargeRows(t, vfs.NewMem())
+	rows.loadRows(5000)
+	view, scheduler := rows.replica.OpenRowView(), rows.shared.options.Scheduler
+	defer view.Close()
+	startBytes := scheduler.GetStats().Reads.Bytes
+	for number := range repetitionCount {
+		keys := storage.KeyRange{Start: fmt.Appendf(nil, "other%03d", number), End: []byte{0xff}}
+		rows.AwaitCallback(func(done func()) {
+			view.ReadRanges([]storage.KeyRange{keys}, storage.PageLimit{RowCount: pageRowCount, ByteCount: 1 << 20}, func(page storage.RowPage, err error) {
+				require.NoError(t, err)
+				require.Equal(t, fmt.Sprintf("row%06d", pageRowCount), string(page.NextKey))
+				done()
+			})
+		})
+	}
+	require.Less(t, scheduler.GetStats().Reads.Bytes-startBytes, uint64(2*repetitionCount*pageRowCount*largeValueBytes))
+}
+
 func TestScanOfRandomlyWrittenRowsSharesItsReads(t *testing.T) {
 	t.Parallel()
 	const rowCount, checkpointRowCount = 20_000, 500

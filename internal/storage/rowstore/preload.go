@@ -113,7 +113,7 @@ func (s *rowScan) readRows() error {
 	store.preloadMutex.Lock()
 	defer store.preloadMutex.Unlock()
 	diskBytes, err := store.database.EstimateDiskUsage(s.view.bounds.LowerBound, s.view.bounds.UpperBound)
-	maxIndexBytes := store.caches.getFreeIndexBytes() + s.replacedBytes
+	maxIndexBytes := store.caches.getFreeIndexBytes(len(s.view.valueFiles) > 0) + s.replacedBytes
 	if err != nil || min(diskBytes, maxSegmentBytes) > s.maxDiskBytes || maxIndexBytes < 8*computeFilterWords(0) || !store.isRunning.Load() {
 		return err
 	}
@@ -149,6 +149,7 @@ func (s *rowScan) readRows() error {
 		return err
 	}
 	s.rows.indexEntries()
+	maxIndexBytes = store.caches.getFreeIndexBytes(len(located) > len(hashes)) + s.replacedBytes
 	if s.keys = newKeySet(len(hashes), len(located), maxIndexBytes); s.keys == nil {
 		return nil
 	}

@@ -109,15 +109,21 @@ func (c *rowCursor) advance() {
 	}
 }
 
-// seekKey keeps the window if key lies within it.
-func (c *rowCursor) seekKey(key []byte) {
+// rewindTo moves to the first row at or after key, which must not follow the current row.
+// If that discards a window, the next is no larger, so a page that is read repeatedly gets no read-ahead.
+func (c *rowCursor) rewindTo(key []byte) {
 	index, isFound := slices.BinarySearchFunc(c.window, key, func(row windowRow, key []byte) int {
 		rowKey, _ := c.pairs.getEntry(row.entry)
 		return bytes.Compare(rowKey, key)
 	})
-	if c.index = index; !isFound && (index == 0 || index == len(c.window)) {
-		c.dropWindow()
-		c.iterator.SeekGE(key)
+	if isFound || index > 0 {
+		c.index = index
+		return
+	}
+	previousKey := bytes.Clone(c.getKey())
+	c.dropWindow()
+	if c.iterator.SeekGE(key) && !bytes.Equal(c.iterator.Key(), previousKey) {
+		c.usedBytes /= readAheadRatio
 	}
 }
 

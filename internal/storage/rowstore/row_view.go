@@ -103,13 +103,15 @@ func (v *rowView) readPage(ranges []storage.KeyRange, limit storage.PageLimit) (
 			continue
 		}
 		bounds := v.makeBounds(keys)
-		if scan.bounds.Start == nil || len(ranges) > 1 {
+		if scan.limit = limit; scan.bounds.Start == nil || len(ranges) > 1 {
 			scan.dropWindow()
 			scan.bounds = bounds
 			scan.iterator.SetBounds(bounds.Start, bounds.End)
+			scan.iterator.First()
+		} else {
+			scan.rewindTo(bounds.Start)
+			scan.continueScan(v.valueFiles)
 		}
-		scan.limit = limit
-		scan.seekKey(bounds.Start)
 		dirty.seekRange(keys)
 		err = mergeRows(scan.rowCursor, bounds.End, &dirty, &page, limit)
 	}
@@ -135,7 +137,6 @@ func (v *rowView) takeScan(ranges []storage.KeyRange) (*viewScan, error) {
 			if bytes.Compare(paused.bounds.Start, bounds.Start) < 0 && bytes.Compare(bounds.Start, paused.getKey()) <= 0 &&
 				bytes.Compare(bounds.End, paused.bounds.End) <= 0 {
 				v.pausedScans = slices.Delete(v.pausedScans, index, index+1)
-				paused.continueScan(v.valueFiles)
 				return paused, nil
 			}
 		}

@@ -43,6 +43,7 @@ func (s *Store) sampleMetrics() {
 	if usage, err := vfs.Default.GetDiskUsage(s.options.Directory); err == nil { // Otherwise the last sample stays.
 		s.freeBytes.Store(int64(usage.AvailBytes))
 	}
+	s.tableBytes.Store(metrics.Total().TablesSize)
 	s.compactedBytes.Store(metrics.Total().TableBytesCompacted)
 	s.updateLevelZeroDepth(int(metrics.Levels[0].Sublevels))
 }
@@ -50,6 +51,7 @@ func (s *Store) sampleMetrics() {
 func (s *Store) runMetricsSampler() error {
 	for s.isRunning.Load() {
 		s.sampleMetrics()
+		s.resizeBlockCache(s.tableBytes.Load())
 		diskio.Sleep(s.closed, metricsInterval)
 	}
 	return nil

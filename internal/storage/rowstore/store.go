@@ -66,10 +66,12 @@ type Store struct {
 	scrubPositionInterval  time.Duration
 
 	caches                   cacheBudget
+	blocks                   blockCache
 	lostShards               lostShardSet
 	damage                   damageRegistry
 	values                   valueRegistry
 	diskBytes                atomic.Int64
+	tableBytes               atomic.Int64
 	freeBytes                atomic.Int64
 	checkpointBacklogBytes   atomic.Int64
 	levelZeroDepth           atomic.Int64
@@ -116,7 +118,6 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 		options:                options,
 		scrubFileSystem:        classifyingFileSystem{fileSystem},
 		stagingDirectory:       fileSystem.PathJoin(options.Directory, "staging"),
-		caches:                 cacheBudget{maxBytes: max(options.CacheBytes, 0) / 8 * 7},
 		maxSegmentKeyCount:     maxSegmentKeyCount,
 		minValueFileBytes:      minValueFileBytes,
 		fileBytesPerStepRow:    fileBytesPerStepRow,
@@ -136,9 +137,11 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 		},
 	}
 	store.damage.monitor = &store.monitor
+	store.openBlockCache()
 	store.pebbleOptions = store.makePebbleOptions(fileSystem)
 	store.directory = directory{fileSystem: store.pebbleOptions.FS, path: options.Directory}
 	store.values.directory = store.directory
+	defer store.blocks.Unref() // The database has its own reference.
 	if err := store.openDatabase(); err != nil {
 		return nil, fmt.Errorf("open row store %s: %w", options.Directory, err)
 	}

@@ -113,7 +113,7 @@ func (c *valueCollector) planScan(written *layer) {
 		LowerBound: makeKey(shard, chunk.RowSpace, nil), UpperBound: makeKey(shard, chunk.RecordSpace, nil),
 	})
 	c.stored = store.newRowCursor(shard, iterator, false)
-	c.stored.seekKey(c.sweep.nextKey)
+	iterator.SeekGE(c.sweep.nextKey)
 }
 
 // startSweep leaves usages empty if no file has ended. A sweep that has met a damaged table uses lookups until the repair.

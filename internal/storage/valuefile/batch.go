@@ -20,8 +20,11 @@ const (
 	// maxParallelDecodings keeps batches from occupying the cores of the event loops.
 	maxParallelDecodings = 2
 
+	// pageBytes lets batches of all sizes reuse each other's memory.
+	pageBytes = 256 << 10
+
 	// BatchBytesPerValue is the approximate memory of a value in a Batch, without its key and content.
-	BatchBytesPerValue = 96
+	BatchBytesPerValue = 128
 )
 
 // ReadPool is what all batches of a node share.
@@ -46,9 +49,8 @@ type Batch struct {
 	pool     *ReadPool
 	openFile func(number uint64) (File, error)
 	requests []request
-	// values has the content of all requests, in their order.
-	values     []byte
-	valueBytes int
+	// pages have the values of all requests, in their order.
+	pages [][]byte
 	// extents are ordered by their first request, so the caller can use values while later ones are read.
 	extents []*extent
 	// nextIndex is that of the first extent that no worker has taken.
@@ -58,10 +60,9 @@ type Batch struct {
 
 type request struct {
 	Pointer
-	key         []byte
-	valueOffset int
-	extent      *extent
-	err         error
+	key, value []byte
+	extent     *extent
+	err        error
 }
 
 // extent is the part of a file that one operation reads.
@@ -81,14 +82,18 @@ func NewBatch(pool *ReadPool, openFile func(number uint64) (File, error)) *Batch
 
 // AddValue returns the argument for WaitForValue. It retains key, and must precede Start.
 func (b *Batch) AddValue(key []byte, pointer Pointer) (index int) {
-	b.requests = append(b.requests, request{Pointer: pointer, key: key, valueOffset: b.valueBytes})
-	b.valueBytes += pointer.ValueBytes
+	if last := len(b.pages) - 1; last < 0 || len(b.pages[last])+pointer.ValueBytes > cap(b.pages[last]) {
+		b.pages = append(b.pages, bufferpool.Allocate(max(pointer.ValueBytes, pageBytes))[:0])
+	}
+	page := &b.pages[len(b.pages)-1]
+	start, end := len(*page), len(*page)+pointer.ValueBytes
+	*page = (*page)[:end]
+	b.requests = append(b.requests, request{Pointer: pointer, key: key, value: (*page)[start:end:end]})
 	return len(b.requests) - 1
 }
 
 // Start begins the reads.
 func (b *Batch) Start() {
-	b.values = bufferpool.Allocate(b.valueBytes)
 	b.planExtents()
 	for range min(len(b.extents), maxParallelReads) {
 		b.workers.Go(b.readExtents)
@@ -149,7 +154,7 @@ func (b *Batch) readExtent(source *extent) {
 		if next.err = blockError; blockError == nil {
 			var value []byte
 			value, next.err = next.findValue(content, next.key)
-			copy(b.values[next.valueOffset:], value)
+			copy(next.value, value)
 		}
 	}
 }
@@ -160,13 +165,15 @@ func (b *Batch) WaitForValue(index int) ([]byte, error) {
 	if awaited.extent.finished.Wait(); awaited.err != nil {
 		return nil, awaited.err
 	}
-	return b.values[awaited.valueOffset:][:awaited.ValueBytes:awaited.ValueBytes], nil
+	return awaited.value, nil
 }
 
 // Close cancels the reads that have not begun, and waits for the others.
 func (b *Batch) Close() {
 	b.nextIndex.Store(int64(len(b.extents)))
 	b.workers.Wait()
-	bufferpool.Release(b.values)
-	b.values = nil
+	for _, page := range b.pages {
+		bufferpool.Release(page)
+	}
+	b.pages = nil
 }
