@@ -19,7 +19,7 @@ func (c *Client) RunSteps(ctx context.Context, options TxnOptions, steps ...Step
 }
 
 // CommitSteps locks the rows of steps, runs the steps and commits, all in one round trip. It returns each
-// step's row after that step, without the value of a Put or an Expect. If a step fails, the error is
+// step's row after that step, without the value of a Put, an Expect or an Increment. If a step fails, the error is
 // a *ConditionError. Other errors are those of a lock call and of Commit, and ErrRowsLost.
 // If its node fails before the commit, the call continues on another node.
 //

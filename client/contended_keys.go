@@ -92,7 +92,8 @@ func (c *contendedKeys) choosePrimaryKey(call *pb.Call, defaultKey string, now t
 		isSameWrite := func(earlier *pb.Step) bool {
 			return StepKind(earlier.Kind).isWrite() && bytes.Equal(earlier.Key, step.Key)
 		}
-		if StepKind(step.Kind).isWrite() && !slices.ContainsFunc(call.Steps[:index], isSameWrite) {
+		// Concurrent increments do not wait for each other, and one primary for all would load one event loop.
+		if kind := StepKind(step.Kind); kind.isWrite() && kind != StepIncrement && !slices.ContainsFunc(call.Steps[:index], isSameWrite) {
 			c.addWrite(step.Key, now)
 		}
 	}

@@ -9,7 +9,7 @@ type stepEffect struct {
 	writeBytes int
 }
 
-// getLockMode returns the mode in which the step needs its row.
+// getLockMode returns the mode in which the step may need its row.
 func (s *Step) getLockMode() LockMode {
 	if s.Kind == StepRead || s.Kind == StepExpect || s.Kind == StepExpectAbsent {
 		return Shared
@@ -24,7 +24,7 @@ func (s *Step) getMinWriteBytes() int {
 		return len(s.Key) + len(s.Value)
 	case StepDelete:
 		return len(s.Key)
-	case StepAdd:
+	case StepAdd, StepIncrement:
 		return len(s.Key) + 1
 	default:
 		return 0

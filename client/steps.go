@@ -22,9 +22,12 @@ const (
 	StepExpect
 	StepExpectAbsent
 	StepAdd
+	StepIncrement
 )
 
-func (k StepKind) isWrite() bool { return k == StepPut || k == StepDelete || k == StepAdd }
+func (k StepKind) isWrite() bool {
+	return k == StepPut || k == StepDelete || k == StepAdd || k == StepIncrement
+}
 
 // Step is one action of a pipelined call on one row. It sees the transaction's earlier writes and steps.
 type Step struct {
@@ -32,7 +35,7 @@ type Step struct {
 	Key   string
 	Value []byte
 	Delta int64
-	// Minimum and Maximum, unless they are nil, bound the sum of StepAdd.
+	// Minimum and Maximum, unless they are nil, bound the sum of StepAdd or StepIncrement.
 	Minimum, Maximum *int64
 }
 
@@ -58,13 +61,20 @@ func ExpectAbsent(key string) Step { return Step{Kind: StepExpectAbsent, Key: ke
 // absent row. It fails if the row has another value, or if the sum overflows.
 func Add(key string, delta int64) Step { return Step{Kind: StepAdd, Key: key, Delta: delta} }
 
-// WithMinimum makes an Add fail if its sum is below minimum.
+// Increment is Add for a row that many transactions change at once. It returns no sum, and does not wait for other increments
+// while its bounds hold whichever of them commit. Otherwise it waits for them like an Add, and fails only if an Add would.
+// It also locks like an Add if the transaction uses the row in any other way.
+func Increment(key string, delta int64) Step {
+	return Step{Kind: StepIncrement, Key: key, Delta: delta}
+}
+
+// WithMinimum makes an Add or an Increment fail if its sum is below minimum.
 func (s Step) WithMinimum(minimum int64) Step {
 	s.Minimum = &minimum
 	return s
 }
 
-// WithMaximum makes an Add fail if its sum is above maximum.
+// WithMaximum makes an Add or an Increment fail if its sum is above maximum.
 func (s Step) WithMaximum(maximum int64) Step {
 	s.Maximum = &maximum
 	return s

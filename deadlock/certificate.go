@@ -13,23 +13,6 @@ type Timestamp uint64
 // NodeID names the machine that keeps a record.
 type NodeID uint32
 
-// Mode is a lock mode.
-type Mode uint8
-
-// Lock modes, in order of strength.
-const (
-	Shared Mode = iota + 1
-	Exclusive
-)
-
-// String returns "shared" or "exclusive".
-func (m Mode) String() string {
-	if m == Exclusive {
-		return "exclusive"
-	}
-	return "shared"
-}
-
 // CertificateID names a deadlock by its resolver shard and the Timestamp of the abort record.
 type CertificateID struct {
 	Shard     ShardID

@@ -77,7 +77,7 @@ type Wait struct {
 	Key string
 	// The victim of a cycle has the lowest Priority, then the largest Age, then the largest ID.
 	Priority uint8
-	// IsUpgrade is set if the transaction holds Key in shared mode.
+	// IsUpgrade is set if the transaction holds Key in a mode other than Exclusive. An upgrade is always to Exclusive.
 	IsUpgrade bool
 	// Age is the begin time of the transaction's first attempt, in nanoseconds.
 	Age Timestamp

@@ -168,7 +168,7 @@ func (Operation) EnumDescriptor() ([]byte, []int) {
 	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{1}
 }
 
-// StepKind is what a step does. READ and EXPECT lock in shared mode, and the others in exclusive mode.
+// StepKind is what a step does. READ and EXPECT lock in shared mode, INCREMENT in increment mode, and the others in exclusive mode.
 type StepKind int32
 
 const (
@@ -184,6 +184,9 @@ const (
 	// Add Step.delta to a decimal int64, which is 0 for an absent row. Fail if
 	// the row has another value, or the sum overflows or is outside its bounds.
 	StepKind_STEP_KIND_ADD StepKind = 7
+	// ADD that returns no sum, and does not wait for other increments of the row while its bounds hold
+	// whichever of them commit. Otherwise, or if the transaction also uses the row in another way, it locks like ADD.
+	StepKind_STEP_KIND_INCREMENT StepKind = 8
 )
 
 // Enum value maps for StepKind.
@@ -197,6 +200,7 @@ var (
 		5: "STEP_KIND_EXPECT",
 		6: "STEP_KIND_EXPECT_ABSENT",
 		7: "STEP_KIND_ADD",
+		8: "STEP_KIND_INCREMENT",
 	}
 	StepKind_value = map[string]int32{
 		"STEP_KIND_UNSPECIFIED":     0,
@@ -207,6 +211,7 @@ var (
 		"STEP_KIND_EXPECT":          5,
 		"STEP_KIND_EXPECT_ABSENT":   6,
 		"STEP_KIND_ADD":             7,
+		"STEP_KIND_INCREMENT":       8,
 	}
 )
 
@@ -2363,7 +2368,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x17OPERATION_LOCK_IN_ORDER\x10\n" +
 	"\x12\x1a\n" +
 	"\x16OPERATION_COMMIT_STEPS\x10\v\x12\x15\n" +
-	"\x11OPERATION_SUSPEND\x10\f*\xc7\x01\n" +
+	"\x11OPERATION_SUSPEND\x10\f*\xe0\x01\n" +
 	"\bStepKind\x12\x19\n" +
 	"\x15STEP_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTEP_KIND_READ\x10\x01\x12\x1d\n" +
@@ -2372,7 +2377,8 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x10STEP_KIND_DELETE\x10\x04\x12\x14\n" +
 	"\x10STEP_KIND_EXPECT\x10\x05\x12\x1b\n" +
 	"\x17STEP_KIND_EXPECT_ABSENT\x10\x06\x12\x11\n" +
-	"\rSTEP_KIND_ADD\x10\a*\xd1\x02\n" +
+	"\rSTEP_KIND_ADD\x10\a\x12\x17\n" +
+	"\x13STEP_KIND_INCREMENT\x10\b*\xd1\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x17\n" +

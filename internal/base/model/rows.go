@@ -22,10 +22,11 @@ const (
 // Mode is a lock mode.
 type Mode = deadlock.Mode
 
-// Lock modes, in order of strength.
+// Lock modes.
 const (
 	Shared    = deadlock.Shared
 	Exclusive = deadlock.Exclusive
+	Increment = deadlock.Increment
 )
 
 // Value is the content of a row, or its absence.

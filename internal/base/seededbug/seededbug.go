@@ -57,6 +57,12 @@ const (
 	PassBehindLaterHolder Bug = "pass-behind-later-holder" // P9: readers pass a writer because of a holder that has itself passed it
 	PassWithoutFloor      Bug = "pass-without-floor"       // P3: a reader that passes a writer does not learn the lock's rank
 
+	LostDelta           Bug = "lost-delta"            // P5: a sum omits the increments that are proposed but not applied
+	DoubledDelta        Bug = "doubled-delta"         // P5: a prepared increment is added twice
+	IgnorePendingDeltas Bug = "ignore-pending-deltas" // P5: an increment is tested without the other pending ones
+	HiddenDelta         Bug = "hidden-delta"          // P5: a reader does not see the increments that are not applied
+	SnapshotTakesSum    Bug = "snapshot-takes-sum"    // P5: a snapshot has the deltas of transactions that it excludes
+
 	LoadCanceledRestore Bug = "load-canceled-restore" // restore atomicity: a late request overrules the decision to cancel
 
 	UnconsumedToken Bug = "unconsumed-token"   // P5: a restart token is valid for every later start

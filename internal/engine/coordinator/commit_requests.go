@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"slices"
+
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -43,12 +45,15 @@ func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writ
 		requestBytes := bytesPerRequest
 		for writeIndex, write := range writes {
 			if d.writeShards[writeIndex] == held.shard {
-				request.Writes = append(request.Writes, convertWrite(write))
+				request.Writes = append(request.Writes, txn.pipeline.convertCallWrite(write))
 				requestBytes += bytesPerWrite + len(write.GetKey()) + len(write.GetValue())
 			}
 		}
 		if held.shard == txn.commit.primary {
 			request.Staging, request.CallDigest = chooseStaging(txn, held, len(writes), writeBytes), computeCommitDigest(txn, writes)
+			if slices.ContainsFunc(request.Writes, isIncrement) { // It has no value to stage.
+				request.Staging = wire.StagingForbidden
+			}
 			for _, other := range txn.held.participants {
 				if other.hasWrites && other.shard != txn.commit.primary {
 					request.Participants = append(request.Participants, other.shard)

@@ -59,8 +59,11 @@ func (d *lockDriver) delegateLastAdd(txn *transaction) *wire.Delegation {
 	}
 	for _, write := range writes {
 		if d.routes.findShard(write.GetKey()) == l.shard {
-			delegated.Writes = append(delegated.Writes, convertWrite(write))
+			delegated.Writes = append(delegated.Writes, txn.pipeline.convertCallWrite(write))
 		}
+	}
+	if slices.ContainsFunc(delegated.Writes, isIncrement) { // It has no value to stage.
+		return nil
 	}
 	delegated.CallDigest, txn.pipeline.delegation.isPending = computeCommitDigest(txn, nil), true
 	return delegated
@@ -71,7 +74,7 @@ func (p *stepProgram) convertLastAdd() (add *wire.Delegation) {
 	for index, step := range p.call.GetSteps() {
 		switch kind := step.GetKind(); {
 		case int(p.rowIndexes[index]) != len(p.rows)-1, kind == pb.StepKind_STEP_KIND_READ, kind == pb.StepKind_STEP_KIND_READ_FOR_UPDATE:
-		case kind != pb.StepKind_STEP_KIND_ADD || add != nil:
+		case !isAddition(kind) || add != nil:
 			return nil
 		default:
 			if add = wire.NewDelegation(step.GetDelta()); step.Minimum != nil {

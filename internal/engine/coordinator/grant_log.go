@@ -36,11 +36,14 @@ type loggedGrant struct {
 	token, epoch uint64
 	// dependency is wire.LockReply.Dependency.
 	dependency uint64
+	// change is set for model.Increment.
+	change model.BoundedDelta
 }
 
 // grantLog lists a transaction's grants, for claims. Clients keep a copy of encoded as their resume state.
 type grantLog struct {
 	// encoded has, for each grant, a mode byte, the token, epoch, dependency and key length as varints, and the key.
+	// The change of an increment follows. Only a commit call has those, so no client's copy does.
 	encoded []byte
 	// lockPoint is the highest that visitGrants has found in a client's copy.
 	lockPoint model.Timestamp
@@ -75,7 +78,11 @@ func (l *grantLog) appendGrant(grant loggedGrant) {
 		for _, number := range [...]uint64{grant.token, grant.epoch, grant.dependency, uint64(len(grant.key))} {
 			l.encoded = binary.AppendUvarint(l.encoded, number)
 		}
-		l.encoded = append(l.encoded, grant.key...)
+		if l.encoded = append(l.encoded, grant.key...); grant.mode == model.Increment {
+			for _, number := range [...]int64{grant.change.Delta, grant.change.Low, grant.change.High} {
+				l.encoded = binary.LittleEndian.AppendUint64(l.encoded, uint64(number))
+			}
+		}
 	}
 }
 
@@ -151,10 +158,18 @@ func (l *grantLog) visitRecords(visit func(loggedGrant), visitReplyEnd func(endO
 			}
 			rest = rest[size:]
 		}
-		if grant.mode != model.Shared && grant.mode != model.Exclusive || keyBytes > uint64(min(len(rest), model.MaxKeyBytes)) {
+		if grant.mode < model.Shared || grant.mode > model.Increment || keyBytes > uint64(min(len(rest), model.MaxKeyBytes)) {
 			return false
 		}
 		grant.key, rest = rest[:keyBytes], rest[keyBytes:]
+		if grant.mode == model.Increment {
+			for _, number := range [...]*int64{&grant.change.Delta, &grant.change.Low, &grant.change.High} {
+				if len(rest) < 8 {
+					return false
+				}
+				*number, rest = int64(binary.LittleEndian.Uint64(rest)), rest[8:]
+			}
+		}
 		visit(grant)
 	}
 	return true

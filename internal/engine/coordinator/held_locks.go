@@ -76,12 +76,12 @@ func (h *heldLocks) appendShards(shards []model.ShardID) []model.ShardID {
 }
 
 // addGrant adds the next keys of call, and reports whether grant shows contention.
-func (h *heldLocks) addGrant(call *lockCall, grant shardGrant) (isContended bool) {
+func (h *heldLocks) addGrant(call *lockCall, pipeline *pipelinedCall, grant shardGrant) (isContended bool) {
 	keys := call.keys[call.grantedCount:][:grant.keyCount]
 	h.addParticipant(keys[0].shard, grant.token, grant.epoch)
 	for _, key := range keys {
 		if !key.isLogged {
-			h.grants.appendGrant(loggedGrant{call.getKey(key), key.mode, grant.token, grant.epoch, grant.dependency})
+			h.grants.appendGrant(loggedGrant{call.getKey(key), key.mode, grant.token, grant.epoch, grant.dependency, pipeline.getChange(key)})
 		}
 	}
 	if isContended = grant.hasQueue || grant.dependency > 0 && !h.hasDependency; isContended {
@@ -93,12 +93,13 @@ func (h *heldLocks) addGrant(call *lockCall, grant shardGrant) (isContended bool
 
 // restoreGrants adds the grants in a client's resumeState. isComplete is the result of grantLog.restoreState.
 func (h *heldLocks) restoreGrants(id model.TxnID, resumeState []byte, routes shardRoutes) (grantCount int32, isComplete bool) {
+	hasIncrement := false // No reply has one, and a shard restores it without a test.
 	isComplete = h.grants.restoreState(id, resumeState, func(grant loggedGrant) {
-		grantCount++
+		grantCount, hasIncrement = grantCount+1, hasIncrement || grant.mode == model.Increment
 		h.hasDependency = h.hasDependency || grant.dependency > 0
 		h.addParticipant(routes.findShard(grant.key), grant.token, grant.epoch)
 	})
-	return grantCount, isComplete
+	return grantCount, isComplete && !hasIncrement
 }
 
 // mayBeResumedWithout reports whether a state that lacks its last replies can list held, but not the shard primary.

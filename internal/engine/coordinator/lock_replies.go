@@ -117,6 +117,10 @@ func makeReadLimitEnding() ending {
 func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 	l := &txn.call
 	remainingKeys := l.getRemainingKeys()
+	if len(reply.Values) == 0 && remainingKeys[0].mode == model.Increment {
+		d.handleRefusedIncrement(txn, reply)
+		return
+	}
 	if len(reply.Values) == 0 || len(reply.Values) > len(remainingKeys) {
 		return
 	}
@@ -150,7 +154,7 @@ func makeShardGrant(reply *wire.LockReply, epoch uint64) shardGrant {
 
 // keepGrant adds the next keys of the call to the locks of txn.
 func keepGrant(txn *transaction, grant shardGrant) {
-	isContended := txn.held.addGrant(&txn.call, grant)
+	isContended := txn.held.addGrant(&txn.call, &txn.pipeline, grant)
 	txn.call.markGranted(grant.keyCount, isContended, txn.owner.Generation > 0)
 	txn.requests.countGrant(grant.keyCount)
 }

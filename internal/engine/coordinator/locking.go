@@ -187,6 +187,7 @@ func (d *lockDriver) makeRequest(txn *transaction, keys []callKey, epoch uint64)
 		Class: txn.ticket.GetClass(), IsAdmitted: txn.requests.nextNumber > 1,
 		Mode: keys[0].mode, Priority: txn.profile.priority, Age: txn.profile.age, Floor: txn.detection.Floor, Hint: txn.detection.Hint,
 		Label: append(request.Label[:0], txn.profile.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0], Modes: request.Modes[:0],
+		Changes: request.Changes[:0],
 	}
 	request.AcceptsProvisional = txn.requests.acceptsProvisional || txn.pipeline.isPending() // A pipelined call validates before it replies.
 	if held := txn.held.findParticipant(keys[0].shard); held != nil {
@@ -198,14 +199,19 @@ func (d *lockDriver) makeRequest(txn *transaction, keys []callKey, epoch uint64)
 		if request.Keys = append(request.Keys, txn.call.getKey(key)); key.isUnread {
 			request.UnreadKeys.Add(index)
 		}
+		if txn.pipeline.isPending() && txn.pipeline.program.hasIncrements {
+			request.Changes = append(request.Changes, txn.pipeline.getChange(key))
+		}
 	}
 	return request
 }
 
-// getRequestKeys returns the leading keys that one request can carry.
+// getRequestKeys returns the leading keys that one request can carry. A shard may return an increment lock, and
+// the numbers of later keys would then be used twice, so only a try has several of those.
 func getRequestKeys(keys []callKey) []callKey {
 	count := 1
-	for count < min(len(keys), maxKeysPerRequest) && keys[count].shard == keys[0].shard && keys[count].mode == keys[0].mode {
+	for count < min(len(keys), maxKeysPerRequest) && keys[count].shard == keys[0].shard && keys[count].mode == keys[0].mode &&
+		keys[0].mode != model.Increment {
 		count++
 	}
 	return keys[:count]

@@ -43,7 +43,7 @@ func (d *pipelineDriver) startCall(txn *transaction, call *pb.Call) ending {
 	d.locks.resetCall(txn, call, len(p.rows), keyByteCount)
 	for index := range p.rows {
 		d.locks.addKey(txn, p.rows[index].key, p.rows[index].mode)
-		txn.call.keys[index].isUnread = p.rows[index].isOverwritten || p.rows[index].buffered != nil
+		txn.call.keys[index].isUnread = p.rows[index].isOverwritten || p.rows[index].buffered != nil || p.rows[index].mode == model.Increment
 	}
 	if end := txn.requests.addLocks(len(p.rows) - d.markHeldKeys(txn)); end.outcome != model.OutcomeOpen {
 		return end
@@ -65,7 +65,10 @@ func (d *pipelineDriver) markHeldKeys(txn *transaction) (heldCount int) {
 	txn.held.grants.visitGrants(func(grant loggedGrant) {
 		omittedCount--
 		index := txn.pipeline.program.findRow(grant.key)
-		if index < 0 || keys[index].isLogged || grant.mode < keys[index].mode {
+		if index >= 0 {
+			requireExclusiveMode(txn, index)
+		}
+		if index < 0 || keys[index].isLogged || !grant.mode.Covers(keys[index].mode) {
 			return
 		}
 		heldCount++

@@ -28,6 +28,9 @@ func (p *stepProgram) unloadSteps() {
 func (d *pipelineDriver) spillProgram(txn *transaction) {
 	p := txn.pipeline.program
 	byteCount := p.estimateBytes()
+	for index := range int32(len(p.rows)) {
+		requireExclusiveMode(txn, index)
+	}
 	p.spilled = spilledProgram{byteCount: byteCount, file: d.locks.writeSpillFile(txn, p.encoded, byteCount)}
 	p.unloadSteps()
 	txn.call.targetAllKeys() // To prepare ahead would need the program.

@@ -55,12 +55,12 @@ func (d *commitDriver) hasStagedReadElsewhere(txn *transaction) (exists bool) {
 	return exists
 }
 
-// coversWrites reports whether the log has an exclusive grant for each of writes.
+// coversWrites reports whether the log has an exclusive or increment grant for each of writes.
 func (l *grantLog) coversWrites(writes []*pb.Write) bool {
 	return !slices.ContainsFunc(writes, func(write *pb.Write) bool {
 		isCovered := false
 		l.visitGrants(func(grant loggedGrant) {
-			isCovered = isCovered || grant.mode == model.Exclusive && bytes.Equal(grant.key, write.GetKey())
+			isCovered = isCovered || grant.mode != model.Shared && bytes.Equal(grant.key, write.GetKey())
 		})
 		return !isCovered
 	})

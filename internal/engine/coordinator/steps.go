@@ -25,8 +25,10 @@ type stepProgram struct {
 	rowIndexesByKey map[string]int32
 	// primaryKey selects the shard that decides the commit. It is nil if the call writes nothing.
 	primaryKey []byte
-	charge     programCharge
-	spilled    spilledProgram
+	// hasIncrements means that a row may have model.Increment mode.
+	hasIncrements bool
+	charge        programCharge
+	spilled       spilledProgram
 
 	// The remaining fields are the output of runSteps.
 	results []model.Value
@@ -38,6 +40,8 @@ type stepProgram struct {
 type stepRow struct {
 	key  []byte
 	mode model.Mode
+	// change is valid in model.Increment mode.
+	change model.BoundedDelta
 	// buffered is the last of Call.writes for key, or nil.
 	buffered  *pb.Write
 	value     model.Value
@@ -47,7 +51,11 @@ type stepRow struct {
 }
 
 func isWriteStep(kind pb.StepKind) bool {
-	return kind == pb.StepKind_STEP_KIND_PUT || kind == pb.StepKind_STEP_KIND_DELETE || kind == pb.StepKind_STEP_KIND_ADD
+	return kind == pb.StepKind_STEP_KIND_PUT || kind == pb.StepKind_STEP_KIND_DELETE || isAddition(kind)
+}
+
+func isAddition(kind pb.StepKind) bool {
+	return kind == pb.StepKind_STEP_KIND_ADD || kind == pb.StepKind_STEP_KIND_INCREMENT
 }
 
 // findPrimaryKey returns the key that call names, or else that of the last step that writes, or else of the first write, or nil.
@@ -75,7 +83,7 @@ func checkPrimaryKey(call *pb.Call) ending {
 		slices.ContainsFunc(call.GetWrites(), func(write *pb.Write) bool { return bytes.Equal(write.GetKey(), key) }) {
 		return ending{}
 	}
-	return makeInvalid("primary_key %.64q is not the key of a PUT, DELETE or ADD step, or of one of writes", key)
+	return makeInvalid("primary_key %.64q is not the key of a PUT, DELETE, ADD or INCREMENT step, or of one of writes", key)
 }
 
 func checkSteps(steps []*pb.Step) ending {
@@ -86,12 +94,12 @@ func checkSteps(steps []*pb.Step) ending {
 		switch end := checkKey("steps", index, step.GetKey()); {
 		case end.outcome != model.OutcomeOpen:
 			return end
-		case step.GetKind() < pb.StepKind_STEP_KIND_READ || step.GetKind() > pb.StepKind_STEP_KIND_ADD:
+		case step.GetKind() < pb.StepKind_STEP_KIND_READ || step.GetKind() > pb.StepKind_STEP_KIND_INCREMENT:
 			return makeInvalid("steps[%d]: kind %d is not defined", index, step.GetKind())
 		case len(step.GetValue()) > model.MaxValueBytes:
 			return makeInvalid("steps[%d]: value has %d bytes; the limit is %d", index, len(step.GetValue()), model.MaxValueBytes)
-		case step.GetKind() != pb.StepKind_STEP_KIND_ADD && (step.Minimum != nil || step.Maximum != nil):
-			return makeInvalid("steps[%d]: only an ADD step can have a minimum or maximum", index)
+		case !isAddition(step.GetKind()) && (step.Minimum != nil || step.Maximum != nil):
+			return makeInvalid("steps[%d]: only an ADD or INCREMENT step can have a minimum or maximum", index)
 		}
 	}
 	return ending{}
@@ -112,7 +120,7 @@ func (p *stepProgram) decodeCall() {
 	_ = p.call.UnmarshalVTUnsafe(p.encoded)
 
 	p.rows, p.rowIndexes, p.rowIndexesByKey, p.primaryKey, p.failure = p.rows[:0], p.rowIndexes[:0], nil, findPrimaryKey(&p.call), ""
-	if len(p.call.GetSteps()) > maxScannedSteps {
+	if p.hasIncrements = false; len(p.call.GetSteps()) > maxScannedSteps {
 		p.rowIndexesByKey = map[string]int32{}
 	}
 	for _, step := range p.call.GetSteps() {
@@ -120,7 +128,9 @@ func (p *stepProgram) decodeCall() {
 	}
 	for _, write := range p.call.GetWrites() {
 		if index := p.findRow(write.GetKey()); index >= 0 {
-			p.rows[index].buffered = write
+			if p.rows[index].buffered = write; p.rows[index].mode == model.Increment {
+				p.rows[index].mode = model.Exclusive
+			}
 		}
 	}
 }
@@ -129,15 +139,19 @@ func (p *stepProgram) addStep(step *pb.Step) {
 	index := p.findRow(step.GetKey())
 	if index < 0 {
 		isOverwritten := step.GetKind() == pb.StepKind_STEP_KIND_PUT || step.GetKind() == pb.StepKind_STEP_KIND_DELETE
-		index, p.rows = int32(len(p.rows)), append(p.rows, stepRow{key: step.GetKey(), mode: model.Shared, isOverwritten: isOverwritten})
+		index, p.rows = int32(len(p.rows)), append(p.rows, stepRow{key: step.GetKey(), isOverwritten: isOverwritten})
 		if p.rowIndexesByKey != nil {
 			p.rowIndexesByKey[string(step.GetKey())] = index
 		}
 	}
 	p.rowIndexes = append(p.rowIndexes, index)
-	if isWriteStep(step.GetKind()) || step.GetKind() == pb.StepKind_STEP_KIND_READ_FOR_UPDATE {
-		p.rows[index].mode = model.Exclusive
+	row, mode := &p.rows[index], model.Shared
+	if step.GetKind() == pb.StepKind_STEP_KIND_INCREMENT && p.spilled.file == nil { // A spilled call takes its locks without its deltas.
+		mode, p.hasIncrements = row.addIncrement(step), true
+	} else if isWriteStep(step.GetKind()) || step.GetKind() == pb.StepKind_STEP_KIND_READ_FOR_UPDATE {
+		mode = model.Exclusive
 	}
+	row.mode = row.mode.Combine(mode)
 }
 
 // findRow returns -1 if no step has key.
@@ -172,7 +186,7 @@ func (p *stepProgram) runSteps(storedValues []model.Value) (hasSkipped bool) {
 			p.failure = fmt.Sprintf("steps[%d]: key %q %s", index, row.key, cause)
 			break
 		}
-		if isKnown := step.GetKind() == pb.StepKind_STEP_KIND_PUT || step.GetKind() == pb.StepKind_STEP_KIND_EXPECT; isKnown {
+		if kind := step.GetKind(); kind == pb.StepKind_STEP_KIND_PUT || kind == pb.StepKind_STEP_KIND_EXPECT || kind == pb.StepKind_STEP_KIND_INCREMENT {
 			p.results[len(p.results)-1].Data = nil
 		}
 	}
@@ -199,6 +213,11 @@ func (p *stepProgram) runStep(step *pb.Step, row *stepRow) (cause string) {
 		}
 	case pb.StepKind_STEP_KIND_ADD:
 		return p.addDelta(step, row)
+	case pb.StepKind_STEP_KIND_INCREMENT:
+		if row.mode != model.Increment {
+			return p.addDelta(step, row)
+		}
+		row.value, row.isWritten = model.Value{Exists: true}, true // The shard has tested it.
 	default:
 	}
 	return ""

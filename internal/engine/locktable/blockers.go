@@ -15,14 +15,14 @@ func (t *Table[T]) FindBlocker(txn *Txn[T], key string, mode model.Mode, isEligi
 		return nil
 	}
 	holder := l.findOtherHolder(txn, isEligible)
-	if holder != nil && areConflicting(holder.Mode, mode) {
+	if holder != nil && holder.Mode.ConflictsWith(mode) {
 		return holder.Txn
 	}
 	if isUpgrade := l.findGrant(txn) != nil; isUpgrade {
 		return nil
 	}
 	for wait := l.getHead(); wait != nil && wait.Txn != txn; wait = wait.next {
-		if areConflicting(wait.Mode, mode) && isEligible(wait.Txn) {
+		if wait.Mode.ConflictsWith(mode) && isEligible(wait.Txn) {
 			return cmp.Or(holder, wait).Txn
 		}
 	}
@@ -36,8 +36,4 @@ func (l *lock[T]) findOtherHolder(txn *Txn[T], isEligible func(*Txn[T]) bool) *R
 		}
 	}
 	return nil
-}
-
-func areConflicting(first, second model.Mode) bool {
-	return first == model.Exclusive || second == model.Exclusive
 }

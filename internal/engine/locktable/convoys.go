@@ -20,6 +20,7 @@ const (
 )
 
 // convoy lets shared requests pass the exclusive waits of a lock, while a slow shared holder blocks those anyway.
+// Increments pass in the same way behind a slow holder in their mode. Every wait in another mode than that holder's is a writer here.
 //
 // That holder was granted before every one of them arrived. A request that has passed a writer can thus never let another
 // pass it, and the writer waits at most for its earlier holders and one generation of later ones. Nobody passes an upgrade.
@@ -32,30 +33,24 @@ type convoy[T any] struct {
 	isTracked bool
 }
 
-// TryPass grants key in shared mode ahead of its queue, after TryAcquire has refused that. It returns nil unless
+// TryPass grants key in mode ahead of its queue, after TryAcquire has refused that. It returns nil unless
 // a slow holder allows it. now is on the clock of Request.Since. Only holders that isOpen accepts count.
-func (t *Table[T]) TryPass(txn *Txn[T], key []byte, number uint32, now model.Timestamp, isOpen func(*Txn[T]) bool) *Request[T] {
+func (t *Table[T]) TryPass(txn *Txn[T], key []byte, mode model.Mode, number uint32, now model.Timestamp, isOpen func(*Txn[T]) bool) *Request[T] {
 	l := t.findLock(key)
-	if l == nil || !l.mayPass(now, isOpen) {
+	if l == nil || !l.mayPass(now, isOpen) || l.holders[0].Mode != mode {
 		return nil
 	}
-	return l.grant(&Request[T]{Txn: txn, Number: number, Mode: model.Shared, lock: l})
+	return l.grant(&Request[T]{Txn: txn, Number: number, Mode: mode, lock: l})
 }
 
 // HasConvoys reports whether PassConvoys may have work, now or later.
 func (t *Table[T]) HasConvoys() bool { return len(t.convoys) > 0 }
 
-// PassConvoys grants the shared waits that TryPass would grant. It must follow GrantWaiters, and onGrant must not change the table.
+// PassConvoys grants the waits that TryPass would grant. It must follow GrantWaiters, and onGrant must not change the table.
 func (t *Table[T]) PassConvoys(now model.Timestamp, isOpen func(*Txn[T]) bool, onGrant func(grant *Request[T])) {
 	t.convoys = slices.DeleteFunc(t.convoys, func(l *lock[T]) bool {
 		if l.queue.hasReaders() && l.mayPass(now, isOpen) {
-			for wait := l.getHead(); l.queue.hasReaders(); {
-				next := wait.next
-				if wait.Mode == model.Shared {
-					onGrant(t.GrantIfCompatible(wait))
-				}
-				wait = next
-			}
+			t.grantCompatibleWaits(l, l.holders[0].Mode, onGrant)
 		}
 		l.queue.convoy.isTracked = l.queue.hasReaders() && l.isShared()
 		return !l.queue.convoy.isTracked
@@ -64,18 +59,30 @@ func (t *Table[T]) PassConvoys(now model.Timestamp, isOpen func(*Txn[T]) bool, o
 
 // trackConvoy must be called for each new wait. Behind an exclusive holder, the next shared holders follow the writers that are ahead of wait.
 func (t *Table[T]) trackConvoy(wait *Request[T]) {
-	if l := wait.lock; wait.Mode == model.Shared && l.isShared() && !l.queue.convoy.isTracked {
+	if l := wait.lock; l.isShared() && wait.Mode == l.holders[0].Mode && !l.queue.convoy.isTracked {
 		l.queue.convoy.isTracked = true
 		t.convoys = append(t.convoys, l)
 	}
 }
 
-func (l *lock[T]) isShared() bool { return len(l.holders) > 0 && l.holders[0].Mode == model.Shared }
+// grantCompatibleWaits grants every wait in mode, which must be compatible with the holders of l.
+func (t *Table[T]) grantCompatibleWaits(l *lock[T], mode model.Mode, onGrant func(grant *Request[T])) {
+	for wait := l.getHead(); wait != nil && l.queue.hasReaders(); {
+		next := wait.next
+		if wait.Mode == mode {
+			onGrant(t.GrantIfCompatible(wait))
+		}
+		wait = next
+	}
+}
+
+// isShared reports whether l is held in a mode that allows several holders.
+func (l *lock[T]) isShared() bool { return len(l.holders) > 0 && l.holders[0].Mode != model.Exclusive }
 
 func (l *lock[T]) mayPass(now model.Timestamp, isOpen func(*Txn[T]) bool) bool {
-	// A shared head is granted by the next GrantWaiters, after which the queue may be empty.
+	// A compatible head is granted by the next GrantWaiters, after which the queue may be empty.
 	head := l.getHead()
-	if head == nil || head.IsUpgrade || head.Mode == model.Shared || !l.isShared() {
+	if head == nil || head.IsUpgrade || !l.isShared() || head.Mode == l.holders[0].Mode {
 		return false
 	}
 	if head.class <= ClassQueueBlocker && now < head.Since+minQueueBlockerWait {
@@ -91,7 +98,7 @@ func (l *lock[T]) mayPass(now model.Timestamp, isOpen func(*Txn[T]) bool) bool {
 	return c.slowHolder != nil
 }
 
-// findSlowHolder returns the oldest open holder if it is slow and precedes every exclusive wait, and otherwise nil.
+// findSlowHolder returns the oldest open holder if it is slow and precedes every writer, and otherwise nil.
 func (l *lock[T]) findSlowHolder(now model.Timestamp, isOpen func(*Txn[T]) bool) *Request[T] {
 	var oldest *Request[T]
 	oldestSince := model.Timestamp(math.MaxInt64)
@@ -104,7 +111,7 @@ func (l *lock[T]) findSlowHolder(now model.Timestamp, isOpen func(*Txn[T]) bool)
 		return nil
 	}
 	for wait := l.getHead(); wait != nil; wait = wait.next {
-		if wait.Mode == model.Exclusive && wait.Since <= oldestSince && !seededbug.IsActive(seededbug.PassBehindLaterHolder) {
+		if wait.Mode != oldest.Mode && wait.Since <= oldestSince && !seededbug.IsActive(seededbug.PassBehindLaterHolder) {
 			return nil
 		}
 	}

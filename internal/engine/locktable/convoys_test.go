@@ -22,7 +22,7 @@ func isOpenTxn(txn *Txn[bool]) bool { return txn.State }
 func (r *convoyRow) requestLock(txn *Txn[bool], mode model.Mode, class Class) *Txn[bool] {
 	request := r.TryAcquire(txn, convoyKey, mode, 1)
 	if request == nil && mode == model.Shared {
-		request = r.TryPass(txn, convoyKey, 1, r.now, isOpenTxn)
+		request = r.TryPass(txn, convoyKey, model.Shared, 1, r.now, isOpenTxn)
 	}
 	if request == nil {
 		request = r.Enqueue(txn, convoyKey, mode, 1, class)

@@ -19,7 +19,7 @@ func (t *Table[T]) Enqueue(txn *Txn[T], key []byte, mode model.Mode, number uint
 	}
 	wait := &Request[T]{Txn: txn, Number: number, Mode: mode, IsUpgrade: l.findGrant(txn) != nil, class: class, lock: l}
 	if wait.IsUpgrade {
-		wait.class = classUpgrade
+		wait.class, wait.Mode = classUpgrade, model.Exclusive
 	}
 	txn.Wait = wait
 	t.addArrival(wait)
@@ -101,7 +101,11 @@ func (t *Table[T]) GrantWaiters(now time.Duration, onGrant func(grant *Request[T
 			l.queue.deferLateEntrants(now)
 		}
 		for l.canGrantHead() {
-			onGrant(t.GrantIfCompatible(l.getHead()))
+			if len(l.holders) == 0 && l.getHead().Mode == model.Increment {
+				t.grantCompatibleWaits(l, model.Increment, onGrant) // Otherwise each one between two exclusive waits would take a turn.
+			} else {
+				onGrant(t.GrantIfCompatible(l.getHead()))
+			}
 		}
 	}
 	clear(t.changed)

@@ -1,4 +1,4 @@
-// Package locktable keeps the shared and exclusive row locks of one shard.
+// Package locktable keeps the row locks of one shard.
 //
 // Queues are first in, first out within each Class.
 // A request waits if it conflicts with a holder or if anything is queued ahead of it, except behind a slow holder (convoys.go).
@@ -15,6 +15,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/escrow"
 )
 
 // maxScannedGrants is the number of grants up to which a scan is faster than a lookup.
@@ -45,10 +46,12 @@ type Request[T any] struct {
 	// Since is set by the caller: the Timestamp of the wait or grant record.
 	Since model.Timestamp
 	// Deadline, unless it is 0, is the time of GrantWaiters at which the transaction will be given up.
-	Deadline  time.Duration
-	Number    uint32
-	Mode      model.Mode
-	IsUpgrade bool
+	Deadline time.Duration
+	// Reservation is set by the caller for model.Increment. The table cancels it when the grant ends, or is upgraded.
+	Reservation *escrow.Reservation
+	Number      uint32
+	Mode        model.Mode
+	IsUpgrade   bool
 
 	class          Class
 	lock           *lock[T]
@@ -120,14 +123,14 @@ func (t *Table[T]) FindGrant(txn *Txn[T], key []byte) *Request[T] {
 // FindBlockingGrant returns the grant to holder that conflicts with the queued request, or nil.
 func (r *Request[T]) FindBlockingGrant(holder *Txn[T]) *Request[T] {
 	grant := r.lock.findGrant(holder)
-	if grant == nil || holder == r.Txn || grant.Mode == model.Shared && r.Mode == model.Shared {
+	if grant == nil || holder == r.Txn || !grant.Mode.ConflictsWith(r.Mode) {
 		return nil
 	}
 	return grant
 }
 
 // TryAcquire grants key to txn, or returns nil if the request would have to wait.
-// If txn already holds key in at least mode, it returns that earlier grant.
+// If txn already holds key in a mode that covers mode, it returns that earlier grant. Any upgrade is to model.Exclusive.
 func (t *Table[T]) TryAcquire(txn *Txn[T], key []byte, mode model.Mode, number uint32) *Request[T] {
 	assert(txn.Wait == nil, "TryAcquire: txn already waits")
 	l := t.findLock(key)
@@ -135,8 +138,10 @@ func (t *Table[T]) TryAcquire(txn *Txn[T], key []byte, mode model.Mode, number u
 		return t.addLock(viewKey(key)).grantFirst(txn, mode, number)
 	}
 	held := l.findGrant(txn)
-	if held != nil && held.Mode >= mode {
-		return held
+	if held != nil {
+		if mode = held.Mode.Combine(mode); mode == held.Mode {
+			return held
+		}
 	}
 	if !l.isCompatible(txn, mode) || held == nil && l.getHead() != nil {
 		return nil
@@ -220,6 +225,7 @@ func (t *Table[T]) removeHolder(grant *Request[T]) {
 	l.holders[grant.holderIndex], last.holderIndex = last, grant.holderIndex
 	l.holders[lastIndex] = nil
 	l.holders = l.holders[:lastIndex]
+	grant.cancelReservation()
 	grant.Txn = nil // A hot lock would otherwise retain its first transaction.
 	t.markChanged(l)
 }
@@ -253,8 +259,8 @@ func (l *lock[T]) isCompatible(txn *Txn[T], mode model.Mode) bool {
 	if len(l.holders) == 0 {
 		return true
 	}
-	if mode == model.Shared {
-		return l.holders[0].Mode == model.Shared || seededbug.IsActive(seededbug.ConflictingGrant)
+	if mode != model.Exclusive {
+		return l.holders[0].Mode == mode || seededbug.IsActive(seededbug.ConflictingGrant)
 	}
 	return len(l.holders) == 1 && l.holders[0].Txn == txn
 }
@@ -265,6 +271,7 @@ func (l *lock[T]) grant(request *Request[T]) *Request[T] {
 		held := l.findGrant(txn)
 		assert(held != nil && len(l.holders) == 1, "grant: the upgrading txn is not the only holder")
 		held.Mode, held.Number = request.Mode, request.Number
+		held.cancelReservation()
 		return held
 	}
 	if txn.Grants == nil {
@@ -274,4 +281,11 @@ func (l *lock[T]) grant(request *Request[T]) *Request[T] {
 	l.holders = append(l.holders, request)
 	txn.Grants = append(txn.Grants, request)
 	return request
+}
+
+func (r *Request[T]) cancelReservation() {
+	if r.Reservation != nil {
+		r.Reservation.Cancel()
+		r.Reservation = nil
+	}
 }

@@ -38,7 +38,7 @@ type waitQueue[T any] struct {
 	// tails has the last wait of each class, or nil.
 	tails      [classCount]*Request[T]
 	passCounts [classCount]uint8
-	// readerCounts has the number of shared waits of each class.
+	// readerCounts has the number of shared and increment waits of each class. Here both are called readers.
 	readerCounts [classCount]int32
 	// meanHoldTime is the mean time between grants, of which lastGrantTime is the latest, or 0.
 	meanHoldTime, lastGrantTime time.Duration
@@ -97,7 +97,7 @@ func (q *waitQueue[T]) countWriterGrant() {
 		// The readers have arrived since the last turn, so a search from the tail passes only recent writers.
 		for wait := q.tails[class]; q.readerCounts[class] > 0; {
 			previous := wait.previous
-			if wait.Mode == model.Shared {
+			if wait.Mode != model.Exclusive {
 				q.remove(wait)
 				wait.class = classPromoted
 				q.insertAfter(lastPromoted, wait)
@@ -184,7 +184,7 @@ func (q *waitQueue[T]) remove(wait *Request[T]) {
 }
 
 func (q *waitQueue[T]) countReader(wait *Request[T], delta int32) {
-	if wait.Mode == model.Shared {
+	if wait.Mode != model.Exclusive {
 		q.readerCounts[wait.class] += delta
 	}
 }

@@ -12,6 +12,7 @@ import (
 type reusedBodies struct {
 	commit   stored.CommitBody
 	prepare  stored.PrepareBody
+	sums     stored.SumsBody
 	fence    stored.FenceBody
 	certify  stored.CertifyBody
 	evidence stored.EvidenceBody

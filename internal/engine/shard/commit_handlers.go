@@ -18,7 +18,11 @@ func init() {
 			}
 		})
 	}
-	setTableHandler(func(t *table, message *wire.Decision) { t.participant.handleDecision(message) })
+	tableHandlers[wire.KindDecision] = func(t *table, from model.NodeID, envelope wire.Envelope) error {
+		return wire.Handle(&t.env.buffers.codec, envelope.Payload, new(wire.Decision), func(decision *wire.Decision) {
+			t.participant.handleDecision(decision, deferredMessage{from, envelope})
+		})
+	}
 	setTableHandler(func(t *table, message *wire.DecisionAck) { t.primary.handleDecisionAck(message) })
 	setTableHandler(func(t *table, message *wire.DecisionQuery) { t.primary.handleDecisionQuery(message) })
 	tableHandlers[wire.KindOutcomeQuery] = func(t *table, from model.NodeID, envelope wire.Envelope) error {
@@ -42,8 +46,8 @@ func init() {
 		r.state.prepared.Set(txn, body)
 		return nil
 	}, stored.Prepare)
-	setApplier(func(r *replica, _ stored.Kind, txn model.TxnID, _ []byte) error {
-		r.applyCommitPrepared(txn)
+	setApplier(func(r *replica, _ stored.Kind, txn model.TxnID, body []byte) error {
+		r.applyCommitPrepared(txn, body)
 		return nil
 	}, stored.CommitPrepared)
 	setApplier(func(r *replica, _ stored.Kind, txn model.TxnID, _ []byte) error {
@@ -64,15 +68,21 @@ func init() {
 		return nil
 	}, stored.SetLastCommit)
 
-	setFinisher(func(t *table, _ stored.Kind, txn model.TxnID) { t.primary.finishCommit(txn) }, stored.Commit)
+	setFinisher(func(t *table, _ stored.Kind, txn model.TxnID) {
+		t.sums.finishSums(txn)
+		t.primary.finishCommit(txn)
+	}, stored.Commit)
 	setFinisher(func(t *table, _ stored.Kind, txn model.TxnID) { t.participant.finishPrepare(txn) }, stored.Prepare)
-	setFinisher(func(t *table, _ stored.Kind, txn model.TxnID) { t.participant.finishCommitPrepared(txn) }, stored.CommitPrepared)
+	setFinisher(func(t *table, _ stored.Kind, txn model.TxnID) {
+		t.sums.finishSums(txn)
+		t.participant.finishCommitPrepared(txn)
+	}, stored.CommitPrepared)
 	setFinisher(func(t *table, _ stored.Kind, txn model.TxnID) { t.participant.finishAbortPrepared(txn) }, stored.AbortPrepared)
 }
 
 // applyCommitPrepared accepts the log of an earlier release, in which stored.AbortPrepared can precede the commit.
 // The writes are not recovered, because a replica with a checkpoint between the two commands no longer has them.
-func (r *replica) applyCommitPrepared(txn model.TxnID) {
+func (r *replica) applyCommitPrepared(txn model.TxnID, sumsBody []byte) {
 	body := r.state.prepared.Get(txn)
 	if body == nil {
 		r.context.Logger.Error("a committed transaction lacks its writes on this shard, because an earlier release aborted its prepare; write those rows again",
@@ -80,6 +90,9 @@ func (r *replica) applyCommitPrepared(txn model.TxnID) {
 		return
 	}
 	r.applyWrites(txn, r.buffers.decodePrepare(body).Writes)
+	if len(sumsBody) > 0 {
+		r.applyWrites(txn, decodeBody(r.buffers, sumsBody, &r.buffers.decoded.sums).Sums)
+	}
 	r.state.prepared.Delete(txn)
 }
 
@@ -90,7 +103,9 @@ func (r *replica) applyWrites(txn model.TxnID, writes []stored.Write) {
 }
 
 func writeRows(rows storage.Rows, writes []stored.Write) {
-	for index := range seededbug.SelectValue(seededbug.LostWrite, len(writes), 1) {
-		rows.Write(writes[index].Key, writes[index].Value)
+	for index := range seededbug.SelectValue(seededbug.LostWrite, len(writes), min(len(writes), 1)) {
+		if write := &writes[index]; write.HasValue() {
+			rows.Write(write.Key, write.Value)
+		}
 	}
 }

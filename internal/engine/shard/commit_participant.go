@@ -25,6 +25,7 @@ type commitParticipant struct {
 	votes    *readVoter
 	stager   *commitStager
 	queue    *commitQueue
+	sums     *sumProposer
 
 	// unappliedCommits has the primary of each transaction whose stored.CommitPrepared is proposed but not applied.
 	// An earlier acknowledgment would let the primary forget a decision that this shard's next leader still needs.
@@ -43,7 +44,7 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 	isPrimary := request.Primary == p.env.shard && len(request.Writes) > 0
 	switch txn := p.txns.find(id); {
 	case request.Staging == wire.StagingOnly:
-		if canContinue(txn, request.Token) && txn.State.owner == owner && p.holdsExclusively(txn, request.Writes) && !p.isRefused(request) {
+		if canContinue(txn, request.Token) && txn.State.owner == owner && p.coversWrites(txn, request.Writes) && !p.isRefused(request) {
 			p.primary.early.stageCommit(txn, request)
 		}
 	case txn != nil && txn.State.owner != owner && !txn.State.isReleased():
@@ -67,7 +68,7 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 		p.env.sendCommitReply(id, owner, wire.CommitOutcomeUnknown)
 	case txn.State.predecessors.contains((*stagedCommit).isLost):
 		p.stager.refuseCommit(id, owner)
-	case !p.holdsExclusively(txn, request.Writes) && !p.stager.hasStaged(txn, request.Writes), txn.State.phase == phaseStaged && !isPrimary:
+	case !p.coversWrites(txn, request.Writes) && !p.stager.hasStaged(txn, request.Writes), txn.State.phase == phaseStaged && !isPrimary:
 		// The transaction stays until its coordinator's release, so that a repeated request gets the same answer.
 		p.env.sendCommitReply(id, owner, wire.CommitKeyNotLocked)
 	case txn.State.predecessors.contains((*stagedCommit).isPending) && !seededbug.IsActive(seededbug.CommitBeforePredecessor):
@@ -84,7 +85,7 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 		// The transaction held all its locks when the commit began, so it can be ordered at that instant.
 		p.releaser.endTxn(txn, model.OutcomeOpen)
 		p.votes.castVote(txn, request.NeedsLoggedVote)
-	case !p.queue.reserveOrQueue(txn, request, message):
+	case isPrimary && p.sums.deferUntilLoaded(txn, message), !p.queue.reserveOrQueue(txn, request, message):
 	case isPrimary:
 		p.primary.startCommit(txn, request)
 	default:
@@ -158,9 +159,9 @@ func (p *commitParticipant) isRefused(request *wire.CommitRequest) bool {
 		request.IsPipelined && p.state.refusals.mayRefuseOwner(request.Txn, request.Owner)
 }
 
-func (p *commitParticipant) holdsExclusively(txn *transaction, writes []wire.RowWrite) bool {
+func (p *commitParticipant) coversWrites(txn *transaction, writes []wire.RowWrite) bool {
 	for index := range writes {
-		if grant := p.locks.FindGrant(txn, writes[index].Key); grant == nil || grant.Mode != model.Exclusive {
+		if !coversWrite(p.locks.FindGrant(txn, writes[index].Key), &writes[index]) {
 			return false
 		}
 	}
@@ -267,10 +268,11 @@ func isAwaitingDecision(txn *transaction) bool {
 }
 
 // handleDecision obeys only the primary of the prepare. The log gets at most one command that ends a prepare.
-func (p *commitParticipant) handleDecision(decision *wire.Decision) {
+func (p *commitParticipant) handleDecision(decision *wire.Decision, message deferredMessage) {
 	txn := p.txns.find(decision.Txn)
 	isPrepared := txn != nil && txn.State.isLiveIn(phasePrepared) && txn.State.primary == decision.Shard && !p.hasUnappliedAbort(txn.ID)
 	switch {
+	case isPrepared && decision.IsCommitted && p.sums.deferUntilLoaded(txn, message):
 	case isPrepared && decision.IsCommitted:
 		p.commitPrepared(txn, decision.Shard)
 	case isPrepared:
@@ -284,11 +286,13 @@ func (p *commitParticipant) handleDecision(decision *wire.Decision) {
 // commitPrepared writes and releases at once, and lets its command share a later entry. The prepare and
 // the decision are both durable, so a successor that does not see the command reaches the same rows. Applying
 // it repeats the writes, which is harmless, because every later write to these rows follows it in the log.
+// The sums of increments are not written before that: earlier sums of their rows may be unapplied.
 func (p *commitParticipant) commitPrepared(txn *transaction, primary model.ShardID) {
-	writeRows(p.rows, p.env.buffers.decodePrepare(p.state.prepared.Get(txn.ID)).Writes)
+	writes := p.env.buffers.decodePrepare(p.state.prepared.Get(txn.ID)).Writes
+	writeRows(p.rows, writes)
 	p.unappliedCommits.Set(txn.ID, primary)
 	p.releaser.endToken(txn) // The command may fill its entry.
-	p.proposer.proposeLazily(stored.CommitPrepared, txn.ID, nil)
+	p.proposer.proposeLazily(stored.CommitPrepared, txn.ID, p.sums.resolvePrepare(txn, writes))
 	p.votes.keepVoteIfRevoked(txn)
 	p.releaser.endTxn(txn, model.OutcomeCommitted)
 }

@@ -36,6 +36,9 @@ func newCommitSequence(state *replicatedState) *commitSequence {
 func (s *commitSequence) exposeWrites(commit uint64, writes []stored.Write) {
 	s.lastReleased = max(s.lastReleased, commit)
 	for _, write := range writes {
+		if write.IsIncrement { // Its account has the sum.
+			continue
+		}
 		exposed := s.writes[string(write.Key)]
 		if exposed == nil {
 			exposed = new(unappliedWrite)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/locktable"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
@@ -9,10 +10,10 @@ import (
 // mayStayOpen excludes a holder whose locks are ending, or that a resolution has chosen as its victim.
 func mayStayOpen(txn *transaction) bool { return mayBeOpen(txn) && !txn.State.isFenced }
 
-// passConvoy grants key in shared mode ahead of the writers that a slow holder blocks, or returns nil. The caller records the grant.
+// passConvoy grants key in shared or increment mode ahead of the writers that a slow holder blocks, or returns nil. The caller records the grant.
 // It is a new edge from those writers, and txn has missed the lock's probes, so the reply carries the lock's rank (P3).
-func (m *waitManager) passConvoy(txn *transaction, key []byte, number uint32) *lockRequest {
-	grant := m.locks.TryPass(txn, key, number, m.env.context.NextTimestamp(), mayStayOpen)
+func (m *waitManager) passConvoy(txn *transaction, key []byte, mode model.Mode, number uint32) *lockRequest {
+	grant := m.locks.TryPass(txn, key, mode, number, m.env.context.NextTimestamp(), mayStayOpen)
 	if grant != nil && !seededbug.IsActive(seededbug.PassWithoutFloor) {
 		txn.State.request.rankFloor = max(txn.State.request.rankFloor, m.detector.GetGrantFloor(grant.GetKey()))
 	}

@@ -52,7 +52,7 @@ func (t *table) runDelegation(txn *transaction, stored model.Value) {
 		Participants: d.shards, Writes: append(d.Writes, wire.RowWrite{Key: d.key, Value: sum}),
 	}
 	if !isValid || !txn.State.isLiveIn(phaseIdle) || !t.env.isCurrent || !t.replica.isServing() || t.snapshots.holds.blockingHold != nil ||
-		hasUnwrittenGrant(txn, request.Writes) || !t.participant.holdsExclusively(txn, request.Writes) ||
+		hasUnwrittenGrant(txn, request.Writes) || !t.participant.coversWrites(txn, request.Writes) ||
 		t.participant.isRefused(request) || t.participant.isOwnerReplaced(txn, request) {
 		return
 	}

@@ -38,7 +38,16 @@ type durableRead struct {
 
 // mustWaitForWriter reports whether key has a value that is not durable, which the last request of reader does not accept.
 func (r *lockReplier) mustWaitForWriter(reader *transaction, key string) bool {
-	return !reader.State.request.reads.acceptsProvisional && (r.commits.writes[key] != nil || r.stager.findWriter(key) != nil)
+	return !reader.State.request.reads.acceptsProvisional &&
+		(r.findProvisionalCommit(key) != 0 || r.stager.findWriter(key) != nil) && findIncrementGrant(r.increments.locks, reader, key) == nil
+}
+
+// findProvisionalCommit returns the last unapplied commit whose write of key is readable, or 0.
+func (r *lockReplier) findProvisionalCommit(key string) (commit uint64) {
+	if exposed := r.commits.writes[key]; exposed != nil {
+		commit = exposed.commit
+	}
+	return max(commit, r.increments.findProvisionalCommit(key))
 }
 
 func (r *lockReplier) findAwaitedKey(read *grantRead) (index int) {
@@ -97,8 +106,9 @@ func (r *lockReplier) findWriter(key string) *transaction {
 	if writer := r.stager.findWriter(key); writer != nil {
 		return writer
 	}
+	commit := r.findProvisionalCommit(key)
 	for _, txn := range r.stager.txns.list {
-		if txn.State.commit.number == r.commits.writes[key].commit {
+		if txn.State.commit.number == commit {
 			return txn
 		}
 	}

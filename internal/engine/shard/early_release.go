@@ -27,6 +27,7 @@ type earlyReleaser struct {
 	commits  *commitSequence
 	stager   *commitStager
 	tokens   *tokenLogger
+	sums     *sumProposer
 }
 
 // proposeCommit proposes the stored.Commit command of txn, and releases its locks if others wait for one.
@@ -36,6 +37,7 @@ func (r *earlyReleaser) proposeCommit(txn *transaction, body *stored.CommitBody,
 	txn.State.startCommit()
 	txn.State.commit = proposedCommit{number: r.commits.lastProposed, offset: r.proposer.getNextOffset()}
 	txn.State.hasClaimableRead = hasClaimableRead
+	r.sums.resolveWrites(txn, body.Writes, txn.State.commit.number)
 	r.proposer.propose(stored.Commit, txn.ID, body)
 	if wasStaged {
 		r.commits.exposeWrites(txn.State.commit.number, body.Writes)
@@ -46,8 +48,10 @@ func (r *earlyReleaser) proposeCommit(txn *transaction, body *stored.CommitBody,
 }
 
 // stageCommit releases the locks of an idle transaction that cannot propose its writes yet, if others wait for one.
+// An increment has no value to stage.
 func (r *earlyReleaser) stageCommit(txn *transaction, request *wire.CommitRequest) {
-	if r.canRelease(txn) && r.stager.hasSpace() && slices.ContainsFunc(txn.Grants, (*lockRequest).HasWaiters) &&
+	if r.canRelease(txn) && !slices.ContainsFunc(request.Writes, func(write wire.RowWrite) bool { return write.IsIncrement }) &&
+		r.stager.hasSpace() && slices.ContainsFunc(txn.Grants, (*lockRequest).HasWaiters) &&
 		!txn.State.predecessors.contains((*stagedCommit).isLost) {
 		txn.State.stageCommit()
 		r.stager.addCommit(txn, request)

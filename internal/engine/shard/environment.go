@@ -40,6 +40,7 @@ type buffers struct {
 	writes        []stored.Write
 	values        []model.Value
 	valueBytes    []byte
+	sums          []byte
 
 	prefetchedKeys [8][]byte
 }

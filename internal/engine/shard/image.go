@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/escrow"
 	"github.com/edgechase/edgechase/internal/engine/locktable"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -29,6 +30,7 @@ func makeGrantImages(txn *transaction) []stored.Grant {
 	for index, grant := range txn.Grants {
 		key := unsafe.Slice(unsafe.StringData(grant.GetKey()), len(grant.GetKey()))
 		images[index] = stored.Grant{Key: key, Since: grant.Since, Number: grant.Number, Mode: grant.Mode}
+		images[index].Change, images[index].IsReserved = getChange(grant), grant.Reservation.IsReserved()
 	}
 	return images
 }
@@ -89,6 +91,7 @@ func (t *table) makeImage() *stored.TableImage {
 			HeldShards: description.HeldShards,
 			Key:        []byte(wait.GetKey()),
 			Since:      wait.Since,
+			Change:     getChange(wait),
 		})
 	}
 	return image
@@ -115,19 +118,23 @@ func (r *replica) makeRecoveryImage() *stored.TableImage {
 
 // restoredLocks has the transactions and the grants of image.
 type restoredLocks struct {
-	image *stored.TableImage
-	locks *lockTable
-	txns  *txnRegistry
+	image    *stored.TableImage
+	locks    *lockTable
+	txns     *txnRegistry
+	accounts *escrow.Table
 }
 
 // restoreLocks may run outside the event loop.
 func restoreLocks(image *stored.TableImage) restoredLocks {
-	content := restoredLocks{image, locktable.New[txnState](), new(txnRegistry)}
+	content := restoredLocks{image, locktable.New[txnState](), new(txnRegistry), new(escrow.Table)}
 	for index := range image.Txns {
 		saved := &image.Txns[index]
 		txn := content.txns.add(saved.ID, restoreTxnState(saved))
 		for _, grant := range saved.Grants {
-			content.locks.Restore(txn, string(grant.Key), grant.Mode, grant.Number).Since = grant.Since
+			restored := content.locks.Restore(txn, string(grant.Key), grant.Mode, grant.Number)
+			if restored.Since = grant.Since; grant.Mode == model.Increment {
+				restoreReservation(content.accounts, restored, grant.Change, grant.IsReserved)
+			}
 		}
 	}
 	return content
@@ -151,6 +158,7 @@ func (t *table) restoreImage(image *stored.TableImage) {
 			t.waits.enqueue(txn, &wire.LockRequest{
 				Wait: saved.ID, Mode: saved.Mode, Priority: saved.Priority, Age: saved.Age, Floor: saved.RankFloor,
 				Timeout: saved.Timeout, HeldShards: saved.HeldShards, Keys: [][]byte{saved.Key}, QueuedAt: saved.Since,
+				Changes: []model.BoundedDelta{saved.Change},
 			}, locktable.ClassHolder).Since = saved.Since // One class keeps the saved order.
 		}
 	})

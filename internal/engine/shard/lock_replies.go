@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 	"time"
-	"unsafe"
 
 	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -24,6 +23,7 @@ type lockReplier struct {
 	stager  *commitStager
 	// runDelegation is table.runDelegation.
 	runDelegation func(txn *transaction, stored model.Value)
+	increments    *incrementKeeper
 	// conflicts has the results of failWithConflict for conflictRetention, and while a reply may repeat them.
 	conflicts    map[model.TxnID]*stored.Conflict
 	durableReads []durableRead
@@ -73,6 +73,9 @@ func (r *lockReplier) sendFailure(txn *transaction) {
 
 // sendGrant answers the last request of txn with the rows of its granted keys.
 func (r *lockReplier) sendGrant(txn *transaction, keys [][]byte) {
+	if txn.State.hasIncrements && !r.increments.reserveKeys(txn, keys) {
+		return
+	}
 	if len(keys) > 0 && r.isUnloggedRepetition(txn) {
 		r.startOrDelayRead(newGrantRead(txn, keys))
 		return
@@ -81,7 +84,7 @@ func (r *lockReplier) sendGrant(txn *transaction, keys [][]byte) {
 	buffers.values, buffers.valueBytes = buffers.values[:0], buffers.valueBytes[:0]
 	for index, key := range keys {
 		// Neither read retains its argument, so the key needs no copy.
-		keyText := unsafe.String(unsafe.SliceData(key), len(key))
+		keyText := viewKey(key)
 		if r.mustWaitForWriter(txn, keyText) {
 			r.startOrDelayRead(newGrantRead(txn, keys))
 			return
@@ -172,11 +175,17 @@ func (r *lockReplier) readUnapplied(reader *transaction, key string) (value mode
 	if value, exists = r.stager.readStaged(reader, key); exists {
 		return value, true
 	}
+	if value, exists = r.increments.readLoggedSum(reader, key); exists {
+		return value, true
+	}
 	return r.commits.readUnapplied(reader, key)
 }
 
 // readFromTable returns the value of the key at keyIndex in the last request of reader, if that needs no stored row.
 func (r *lockReplier) readFromTable(reader *transaction, keyIndex int, key string) (value model.Value, isKnown bool) {
+	if findIncrementGrant(r.increments.locks, reader, key) != nil {
+		return model.Value{}, true
+	}
 	value, isKnown = r.readUnapplied(reader, key) // An overwrite also depends on the row's provisional writer.
 	if reader.State.request.reads.unreadKeys.Contains(keyIndex) {
 		return model.Value{}, true

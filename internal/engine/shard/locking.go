@@ -9,7 +9,6 @@ import (
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/wire"
-	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
 
 // lockAcquirer decides whether each lock request is new, and then grants, queues or refuses it.
@@ -32,11 +31,12 @@ type lockAcquirer struct {
 }
 
 func isWellFormed(request *wire.LockRequest) bool {
-	isUndefined := func(mode model.Mode) bool { return mode != model.Shared && mode != model.Exclusive }
+	isUndefined := func(mode model.Mode) bool { return mode < model.Shared || mode > model.Increment }
 	keyCount := len(request.Keys)
 	hasValidModes := !isUndefined(request.Mode) && (len(request.Modes) == 0 ||
 		request.Action == wire.ActionTry && len(request.Modes) == keyCount && !slices.ContainsFunc(request.Modes, isUndefined))
-	return hasValidModes && request.Wait.Request > 0 && keyCount > 0 && keyCount <= math.MaxUint16 &&
+	hasValidChanges := !request.HasIncrements() || len(request.Changes) == keyCount && (keyCount == 1 || request.Action != wire.ActionAcquire)
+	return hasValidModes && hasValidChanges && request.Wait.Request > 0 && keyCount > 0 && keyCount <= math.MaxUint16 &&
 		request.KeptKeyCount >= 0 && request.KeptKeyCount <= keyCount
 }
 
@@ -117,7 +117,8 @@ func (a *lockAcquirer) handleFirstRequestOfOwner(txn *transaction, request *wire
 func (a *lockAcquirer) readPreparedRows(txn *transaction, request *wire.LockRequest) {
 	isMissing := func(key []byte) bool {
 		grant := a.locks.FindGrant(txn, key)
-		return grant == nil || grant.Mode < request.Mode
+		return grant == nil || !grant.Mode.Covers(request.Mode) ||
+			grant.Mode == model.Increment && (!grant.Reservation.IsReserved() || grant.Reservation.Change != request.Changes[0])
 	}
 	if request.Token != txn.State.token || slices.ContainsFunc(request.Keys, isMissing) {
 		a.replier.sendRefusal(request.Wait, request.Owner, model.OutcomeLockLost)
@@ -125,7 +126,11 @@ func (a *lockAcquirer) readPreparedRows(txn *transaction, request *wire.LockRequ
 	}
 	txn.State.startPreparedRead(request.Wait.Request)
 	txn.State.request.class, txn.State.request.reads = request.Class, makeReadOptions(request, a.env.context.Now())
-	a.replier.sendGrant(txn, request.Keys)
+	if a.replier.increments.needsExclusiveMode(txn, request, 0) {
+		a.replier.sendGrant(txn, nil)
+	} else {
+		a.replier.sendGrant(txn, request.Keys)
+	}
 }
 
 // deferWhilePinned reports whether txn is pinned, and if so has its coordinator repeat request when that ends.
@@ -145,17 +150,10 @@ func (a *lockAcquirer) returnLocks(txn *transaction, request *wire.LockRequest) 
 		return
 	}
 	txn.State.startRequest(request.Wait.Request)
-	isReturned := func(grant *lockRequest) bool {
+	a.victims.returnLastGrants(txn, func(grant *lockRequest) bool {
 		return grant.Number == request.ReturnedTry &&
 			!slices.ContainsFunc(request.Keys[:request.KeptKeyCount], func(kept []byte) bool { return string(kept) == grant.GetKey() })
-	}
-	for len(txn.Grants) > 0 && isReturned(txn.Grants[len(txn.Grants)-1]) {
-		key := txn.Grants[len(txn.Grants)-1].GetKey()
-		a.env.recorder.append(eventlog.Record{Type: eventlog.Release, Txn: txn.ID, Subtype: eventlog.ReleaseReturned, Key: key})
-		a.locks.ReleaseLast(txn)
-	}
-	a.victims.narrowFence(txn)
-	a.env.markDirty()
+	})
 	a.replier.sendGrant(txn, nil)
 }
 
@@ -171,7 +169,7 @@ func (a *lockAcquirer) acquireLocks(txn *transaction, request *wire.LockRequest)
 	}
 	switch {
 	case a.grantFreeKeys(txn, request):
-	case txn.State.request.isTry:
+	case txn.State.request.isTry, a.replier.increments.needsExclusiveMode(txn, request, 0):
 		a.replier.sendGrant(txn, nil)
 	case request.NoWait:
 		txn.State.deferRequest()
@@ -193,9 +191,15 @@ func (a *lockAcquirer) grantFreeKeys(txn *transaction, request *wire.LockRequest
 		} else if !a.canTry(txn, request, index) {
 			break
 		}
+		if a.replier.increments.needsExclusiveMode(txn, request, index) {
+			break
+		}
 		grant := a.acquireKey(txn, key, request.GetMode(index), number)
 		if grant == nil {
 			break
+		}
+		if grant.Mode == model.Increment && grant.Reservation == nil {
+			addReservation(grant, request.Changes[index])
 		}
 		if grant.Number == number && grant.Since <= startedAt {
 			a.env.recorder.recordGrant(grant)
@@ -210,11 +214,11 @@ func (a *lockAcquirer) grantFreeKeys(txn *transaction, request *wire.LockRequest
 	return count > 0
 }
 
-// canTry excludes a key whose reply would wait, and an upgrade that a return would have to undo.
+// canTry excludes a key whose reply would wait, and an upgrade that a return would have to undo. A refused increment also causes one.
 func (a *lockAcquirer) canTry(txn *transaction, request *wire.LockRequest, index int) bool {
 	key := request.Keys[index]
-	if index >= request.KeptKeyCount {
-		if held := a.locks.FindGrant(txn, key); held != nil && held.Mode < request.GetMode(index) {
+	if index >= request.KeptKeyCount || index > 0 && txn.State.hasIncrements {
+		if held := a.locks.FindGrant(txn, key); held != nil && !held.Mode.Covers(request.GetMode(index)) {
 			return false
 		}
 	}
@@ -227,8 +231,8 @@ func (a *lockAcquirer) acquireKey(txn *transaction, key []byte, mode model.Mode,
 	if grant == nil && txn.State.request.reads.acceptsProvisional && a.early.releaseHolders(key) {
 		grant = a.locks.TryAcquire(txn, key, mode, number)
 	}
-	if grant == nil && mode == model.Shared {
-		grant = a.waits.passConvoy(txn, key, number)
+	if grant == nil && mode != model.Exclusive {
+		grant = a.waits.passConvoy(txn, key, mode, number)
 	}
 	return grant
 }

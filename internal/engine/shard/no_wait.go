@@ -35,10 +35,11 @@ type noWaitChecker struct {
 }
 
 type deferredRequest struct {
-	txn    *transaction
-	number uint32
-	keys   [][]byte
-	mode   model.Mode
+	txn     *transaction
+	number  uint32
+	keys    [][]byte
+	mode    model.Mode
+	changes []model.BoundedDelta
 	// expiry is when the request stops waiting for the release of an ended blocker. expiryTimer causes a flush then.
 	expiry      time.Duration
 	expiryTimer *timers.Timer
@@ -56,7 +57,7 @@ func (c *noWaitChecker) addRequest(txn *transaction, request *wire.LockRequest) 
 		previous.queryTimer.Stop() // It is from an earlier owner.
 		c.requests = slices.DeleteFunc(c.requests, func(other *deferredRequest) bool { return other == previous })
 	}
-	deferred := &deferredRequest{txn: txn, number: request.Wait.Request, mode: request.Mode}
+	deferred := &deferredRequest{txn: txn, number: request.Wait.Request, mode: request.Mode, changes: slices.Clone(request.Changes)}
 	deferred.expiry = c.env.context.Now() + model.LimitGracePeriod
 	deferred.expiryTimer = c.env.context.Schedule(model.LimitGracePeriod, c.env.markDirty)
 	for _, key := range request.Keys {
@@ -88,7 +89,7 @@ func (c *noWaitChecker) retryRequest(request *deferredRequest) {
 	case txn.State.phase != phaseDeferred:
 	case !txn.State.isLiveIn(phaseDeferred):
 		c.replier.failRequest(txn, model.OutcomeLockLost)
-	case c.grantFreeKeys(txn, &wire.LockRequest{Keys: request.keys, Mode: request.mode}):
+	case c.grantFreeKeys(txn, &wire.LockRequest{Keys: request.keys, Mode: request.mode, Changes: request.changes}):
 	case c.env.context.Now() >= request.expiry:
 		c.expireRequest(request)
 	case request.blocker == nil:

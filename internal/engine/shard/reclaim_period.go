@@ -7,6 +7,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/escrow"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
@@ -25,14 +26,15 @@ const (
 // Comparing values instead would let two transactions hold conflicting locks, as their clients see it, and both commit (P6).
 // Its maps are nil outside the period. A handover ends it.
 type reclaimPeriod struct {
-	env   *environment
-	locks *lockTable
-	held  *heldRequests
+	env      *environment
+	locks    *lockTable
+	accounts *escrow.Table
+	held     *heldRequests
 
 	previous endedEpoch
 	// failureTime is a Timestamp at which the previous leader probably still served.
 	failureTime model.Timestamp
-	// grantedModes has the strongest mode in which this epoch has granted or restored each row.
+	// grantedModes combines the modes in which this epoch has granted or restored each row.
 	grantedModes map[string]rowModes
 	// closedTxns may not reclaim: they have done so, have ended, or were reported as not committed.
 	closedTxns map[model.TxnID]bool
@@ -93,13 +95,17 @@ func (p *reclaimPeriod) refuseClaims() {
 
 func (p *reclaimPeriod) observeGrant(grant *lockRequest) {
 	if p.grantedModes != nil {
-		p.raiseModes(grant.GetKey(), rowModes{granted: grant.Mode})
+		mode := grant.Mode
+		if mode == model.Increment { // Its test did not count the reservations that are still to be claimed.
+			mode = model.Exclusive
+		}
+		p.raiseModes(grant.GetKey(), rowModes{granted: mode})
 	}
 }
 
 func (p *reclaimPeriod) raiseModes(key string, added rowModes) {
 	known := p.grantedModes[key]
-	p.grantedModes[key] = rowModes{max(known.granted, added.granted), max(known.restored, added.restored)}
+	p.grantedModes[key] = rowModes{known.granted.Combine(added.granted), known.restored.Combine(added.restored)}
 }
 
 func (p *reclaimPeriod) closeTxn(id model.TxnID) {
@@ -162,8 +168,7 @@ func (p *reclaimPeriod) canRestore(claim *wire.Claim) bool {
 // awaitsRecoveredHolder reports whether only holders that this epoch has neither granted nor restored prevent canRestore.
 func (p *reclaimPeriod) awaitsRecoveredHolder(claim *wire.Claim) bool {
 	return p.isValid(claim) && !p.canRestore(claim) && !slices.ContainsFunc(claim.Grants, func(claimed wire.ClaimedGrant) bool {
-		mode := max(p.grantedModes[claimed.Key].granted, p.grantedModes[claimed.Key].restored)
-		return mode != 0 && max(mode, claimed.Mode) == model.Exclusive
+		return p.grantedModes[claimed.Key].granted.Combine(p.grantedModes[claimed.Key].restored).ConflictsWith(claimed.Mode)
 	})
 }
 
@@ -181,12 +186,12 @@ func (p *reclaimPeriod) isValid(claim *wire.Claim) bool {
 func (p *reclaimPeriod) isTaken(claim *wire.Claim, claimed wire.ClaimedGrant) bool {
 	mode := seededbug.SelectValue(seededbug.ReclaimGrantedRow, p.grantedModes[claimed.Key].granted, 0)
 	if claim.MayRepeatSteps { // It is ordered at its next lock point, and so after any holder that followed its release.
-		mode = max(mode, p.grantedModes[claimed.Key].restored)
+		mode = mode.Combine(p.grantedModes[claimed.Key].restored)
 	}
 	if holders := p.locks.GetHolders(claimed.Key); len(holders) > 0 && p.reservations[claimed.Key] == nil {
-		mode = max(mode, holders[0].Mode)
+		mode = mode.Combine(holders[0].Mode)
 	}
-	return mode != 0 && max(mode, claimed.Mode) == model.Exclusive
+	return mode.ConflictsWith(claimed.Mode)
 }
 
 // restoreGrants requires canRestore.
@@ -196,9 +201,9 @@ func (p *reclaimPeriod) restoreGrants(txn *transaction, claim *wire.Claim) {
 		p.endReservation(claimed.Key)
 		p.raiseModes(claimed.Key, rowModes{restored: claimed.Mode})
 		if held := p.locks.FindGrant(txn, []byte(claimed.Key)); held != nil {
-			held.Mode = max(held.Mode, claimed.Mode)
-		} else {
-			p.locks.Restore(txn, claimed.Key, claimed.Mode, uint32(index+1))
+			held.Mode = held.Mode.Combine(claimed.Mode)
+		} else if grant := p.locks.Restore(txn, claimed.Key, claimed.Mode, uint32(index+1)); claimed.Mode == model.Increment {
+			restoreReservation(p.accounts, grant, *claimed.Change, true)
 		}
 	}
 	for _, grant := range txn.Grants {

@@ -23,6 +23,7 @@ type snapshotCutter struct {
 	restores   *restoreKeeper
 	views      *snapshotViews
 	restrictor *restrictor
+	sums       *sumProposer
 	// flushTable grants the free locks. Otherwise a sequence of holds could starve their waiters.
 	flushTable func()
 
@@ -151,11 +152,11 @@ func (c *snapshotCutter) cutSnapshot(from caller, hold *snapshotHold) {
 	c.proposer.propose(stored.CutSnapshot, cut.id, body)
 }
 
-// hasUnappliedWrites counts a commit whose locks were released early, because its keys are not known here. It also counts
+// hasUnappliedWrites counts any sum, and a commit whose locks were released early, because their keys are not known here. It also counts
 // a prepare that is not ordered: its decision could put rows into a checkpoint from which a replica then applies the cut.
 func (c *snapshotCutter) hasUnappliedWrites(prefix string) bool {
-	return slices.ContainsFunc(c.holds.txns.list, func(txn *transaction) bool {
-		return txn.State.status == statusLive && txn.State.hasProposedWrites() && (len(txn.Grants) == 0 || holdsPrefixExclusively(txn, prefix))
+	return len(c.sums.proposed) > 0 || slices.ContainsFunc(c.holds.txns.list, func(txn *transaction) bool {
+		return txn.State.status == statusLive && txn.State.hasProposedWrites() && (len(txn.Grants) == 0 || holdsPrefixForWriting(txn, prefix))
 	})
 }
 

@@ -19,7 +19,7 @@ const (
 	holdBudgetBurst = 50 * time.Millisecond
 )
 
-// snapshotHold is one question to the coordinators of a table's exclusive holders: which have passed their order point?
+// snapshotHold is one question to the coordinators of a table's exclusive and increment holders: which have passed their order point?
 // Unless it is a probe, the answer stays true until it ends: the table grants nothing, and the others do not pass theirs.
 type snapshotHold struct {
 	request           wire.SnapshotControl
@@ -71,12 +71,12 @@ func (k *holdKeeper) canStart(step wire.SnapshotStep) bool {
 func mayWrite(txn *transaction, prefix string) bool {
 	state := &txn.State
 	return state.isLiveIn(phaseStaged) ||
-		(state.isLiveIn(phaseIdle) || state.status == statusLive && state.hasProposedPrepare()) && holdsPrefixExclusively(txn, prefix)
+		(state.isLiveIn(phaseIdle) || state.status == statusLive && state.hasProposedPrepare()) && holdsPrefixForWriting(txn, prefix)
 }
 
-func holdsPrefixExclusively(txn *transaction, prefix string) bool {
+func holdsPrefixForWriting(txn *transaction, prefix string) bool {
 	return slices.ContainsFunc(txn.Grants, func(grant *lockRequest) bool {
-		return grant.Mode == model.Exclusive && strings.HasPrefix(grant.GetKey(), prefix)
+		return grant.Mode != model.Shared && strings.HasPrefix(grant.GetKey(), prefix)
 	})
 }
 

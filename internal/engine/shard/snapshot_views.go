@@ -32,10 +32,12 @@ type snapshotView struct {
 	rows storage.RowView
 	// includedTxns precede the snapshot, but may write after its cut.
 	includedTxns map[model.TxnID]bool
-	isSealed     bool
-	timeout      time.Duration
-	expiryTimer  *timers.Timer
-	openedAt     time.Duration
+	// incrementedValues has, until the seal, the view's value of each row that has been incremented since the cut.
+	incrementedValues map[string]int64
+	isSealed          bool
+	timeout           time.Duration
+	expiryTimer       *timers.Timer
+	openedAt          time.Duration
 	// isConfirmed is set by a renewal, or by a read on this replica.
 	isConfirmed bool
 	// isAheadOfLog is set while the leader has sealed the view, but has not applied its stored.SealSnapshot command.
@@ -59,8 +61,13 @@ func (v *snapshotViews) openView(id wire.SnapshotID, cut *stored.Cut) {
 // observeCommit adds the writes of txn to the views that include it.
 func (v *snapshotViews) observeCommit(txn model.TxnID, writes []stored.Write) {
 	for _, view := range v.unsealed {
-		if view.includedTxns[txn] && !seededbug.IsActive(seededbug.TornSnapshot) {
-			for _, write := range writes {
+		isIncluded := view.includedTxns[txn] && !seededbug.IsActive(seededbug.TornSnapshot)
+		for index := range writes {
+			switch write := &writes[index]; {
+			case !write.HasValue():
+			case write.IsIncrement:
+				view.addIncrement(write, isIncluded)
+			case isIncluded:
 				view.rows.Write(write.Key, write.Value)
 			}
 		}
@@ -69,7 +76,7 @@ func (v *snapshotViews) observeCommit(txn model.TxnID, writes []stored.Write) {
 
 func (v *snapshotViews) sealView(id wire.SnapshotID) {
 	if view := v.byID[id]; view != nil {
-		view.isSealed, view.isAheadOfLog, view.includedTxns = true, false, nil
+		view.isSealed, view.isAheadOfLog, view.includedTxns, view.incrementedValues = true, false, nil, nil
 		v.unsealed = slices.DeleteFunc(v.unsealed, func(other *snapshotView) bool { return other == view })
 	}
 }

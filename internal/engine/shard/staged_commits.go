@@ -180,7 +180,8 @@ func (s *commitStager) hasStagedOtherCall(txn *transaction, claim *wire.Claim) b
 }
 
 func isSameWrite(left, right wire.RowWrite) bool {
-	return bytes.Equal(left.Key, right.Key) && bytes.Equal(left.Value.Data, right.Value.Data) && left.Value.Exists == right.Value.Exists
+	return bytes.Equal(left.Key, right.Key) && bytes.Equal(left.Value.Data, right.Value.Data) && left.Value.Exists == right.Value.Exists &&
+		left.IsIncrement == right.IsIncrement && left.Delta == right.Delta
 }
 
 // settleCommit reports that the commit of txn has been proposed with number, or is lost if that is 0. It may be repeated.
@@ -241,6 +242,7 @@ func (t *table) continueStagedCommits() {
 	for s.hasSettled {
 		t.replica.deliverDeferred(s.takeReadyRequests())
 		t.replier.resumeDurableReads()
+		t.increments.resumeStagedReads()
 	}
 	if start := s.startHandover; start != nil && s.getEntryCount() == 0 {
 		s.startHandover = nil

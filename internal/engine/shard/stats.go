@@ -16,8 +16,10 @@ type Stats struct {
 	OutOfOrderGrants uint64 `json:"out_of_order_grants"`
 	// DelegatedCommits were staged with the grant of their last row.
 	DelegatedCommits uint64 `json:"delegated_commits"`
-	ExpiredPins      uint64 `json:"expired_pins"`
-	Handovers        uint64 `json:"handovers"`
+	// RefusedIncrements counts the increments that did not fit, and so needed the exclusive mode.
+	RefusedIncrements uint64 `json:"refused_increments"`
+	ExpiredPins       uint64 `json:"expired_pins"`
+	Handovers         uint64 `json:"handovers"`
 	// CycleLifetimes run from a cycle's closing wait until the row that the victim held in the cycle was grantable.
 	CycleLifetimes loop.Histogram        `json:"cycle_lifetimes"`
 	Detection      wire.DetectionTraffic `json:"-"`
@@ -43,6 +45,7 @@ type Stats struct {
 func (s *Stats) Add(other *Stats) {
 	s.WaitCount += other.WaitCount
 	s.DeadlockAborts += other.DeadlockAborts
+	s.RefusedIncrements += other.RefusedIncrements
 	s.OutOfOrderGrants += other.OutOfOrderGrants
 	s.DelegatedCommits += other.DelegatedCommits
 	s.ExpiredPins += other.ExpiredPins

@@ -44,6 +44,8 @@ type table struct {
 	intents     *intentKeeper
 	restores    *restoreKeeper
 	snapshots   *snapshotCutter
+	increments  *incrementKeeper
+	sums        *sumProposer
 }
 
 // isFull reports whether the shard lacks the memory for a transaction that holds no lock.

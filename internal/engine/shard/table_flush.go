@@ -11,6 +11,9 @@ const leasePollInterval = 10 * time.Millisecond
 func (t *table) flush() {
 	t.deliverReadyRequests()
 	t.continueStagedCommits()
+	if len(t.increments.refusedReads) > 0 {
+		t.increments.returnRefusedGrants()
+	}
 	if len(t.claims.blocked.txns) > 0 && t.snapshots.holds.blockingHold == nil && t.replica.isServing() {
 		t.retryBlockedClaims()
 	}

@@ -19,7 +19,7 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 	t.proposer = &proposer{env: env, group: r.group}
 	t.lease = &leaseExtender{env: env, group: r.group, state: &r.state, proposer: t.proposer, proposed: r.state.leaseExtension}
 	t.restrictor = &restrictor{set: &r.state.restrictions, proposer: t.proposer}
-	reclaims := &reclaimPeriod{env: env, locks: locks, held: &txns.held}
+	reclaims := &reclaimPeriod{env: env, locks: locks, accounts: content.accounts, held: &txns.held}
 	t.commits = newCommitSequence(&r.state)
 	t.votes = &readVoter{env: env, epoch: epoch, state: &r.state, commits: t.commits, proposer: t.proposer, generations: map[model.TxnID]uint8{}}
 	t.stager = &commitStager{env: env, txns: txns}
@@ -30,6 +30,9 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 		conflicts: map[model.TxnID]*stored.Conflict{},
 	}
 	t.replier.runDelegation = t.runDelegation
+	t.increments = &incrementKeeper{env: env, locks: locks, accounts: content.accounts, replier: t.replier}
+	t.sums = &sumProposer{increments: t.increments, deliverDeferred: r.deliverDeferred}
+	t.replier.increments, early.sums = t.increments, t.sums
 	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims}
 	queue := &commitQueue{table: t}
 	t.restores = &restoreKeeper{txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, reclaims: reclaims, queue: queue}
@@ -58,7 +61,7 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 		env: env, txns: txns, waits: t.waits, replier: t.replier, proposer: t.proposer, releaser: t.releaser,
 		participant: t.participant,
 	}
-	t.acquirer.victims = t.victims
+	t.acquirer.victims, t.increments.victims, t.participant.sums = t.victims, t.victims, t.sums
 	t.acquirer.hasAborted = func(id model.TxnID) bool {
 		return t.victims.unreported.Get(id) || r.state.restrictions.byTxn.Get(id).abortedAt != 0
 	}
@@ -76,6 +79,7 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 	}
 	t.snapshots = &snapshotCutter{
 		env: env, proposer: t.proposer, reclaims: reclaims, restores: t.restores, views: &r.views, flushTable: t.flush, restrictor: t.restrictor,
+		sums: t.sums,
 	}
 	t.snapshots.holds = &holdKeeper{env: env, txns: txns, onAnswered: t.snapshots.handleAnsweredHold, deliverDeferred: r.deliverDeferred}
 	t.claims.holds = t.snapshots.holds

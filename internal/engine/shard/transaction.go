@@ -51,6 +51,8 @@ type txnState struct {
 	hasDeferredCommit bool
 	// hasClaimableRead is wire.CommitRequest.HasClaimableRead, in phaseCommitting.
 	hasClaimableRead bool
+	// hasIncrements is set from the first request in model.Increment mode.
+	hasIncrements bool
 	// isOwnerUnconfirmed means that the owner of a prepare was restored from the log, which also has owners whose claim was refused.
 	isOwnerUnconfirmed bool
 	// hasVotedForPrimary is set from a read-only vote for primary until the revocation that then ends the locks.
@@ -89,6 +91,8 @@ type lastRequest struct {
 	reads readOptions
 	// delegation is nil unless the shard may stage the commit with the grant, or has. A handover loses it.
 	delegation *delegation
+	// isReturning delays the reply until the grants beyond grantedCount are returned. See incrementKeeper.
+	isReturning bool
 }
 
 type waitDetails struct {

@@ -57,9 +57,15 @@ func (k *victimKeeper) proposeFence(txn *transaction, done func()) {
 		setBody(&k.env.buffers.proposed.fence, stored.FenceBody{Request: fence.request, Shards: fence.shards, Grants: makeGrantImages(txn)}))
 }
 
-// narrowFence follows a return of locks. A late fence of an earlier wait may list them, and a later leader
-// would then restore them beside the prepared locks of their next holders.
-func (k *victimKeeper) narrowFence(txn *transaction) {
+// returnLastGrants releases the last grants of the unpinned txn while isReturned accepts them. A late fence of an earlier
+// wait may list them, and is replaced: a later leader would restore them beside the prepared locks of their next holders.
+func (k *victimKeeper) returnLastGrants(txn *transaction, isReturned func(*lockRequest) bool) {
+	for len(txn.Grants) > 0 && isReturned(txn.Grants[len(txn.Grants)-1]) {
+		key := txn.Grants[len(txn.Grants)-1].GetKey()
+		k.env.recorder.append(eventlog.Record{Type: eventlog.Release, Txn: txn.ID, Subtype: eventlog.ReleaseReturned, Key: key})
+		k.waits.locks.ReleaseLast(txn)
+	}
+	k.env.markDirty()
 	if txn.State.isFenced {
 		k.proposeFence(txn, func() {})
 	}

@@ -128,12 +128,15 @@ func (p *ResumePoint) Code(c *codec.Codec) {
 type ClaimedGrant struct {
 	Key  string
 	Mode model.Mode
+	// Change is set for model.Increment.
+	Change *model.BoundedDelta
 }
 
 // Code implements codec.Value.
 func (g *ClaimedGrant) Code(c *codec.Codec) {
 	codec.String(c, &g.Key)
 	codec.Int(c, &g.Mode)
+	codec.Optional(c, &g.Change)
 }
 
 // ClaimReply answers the Claim of Owner to Epoch of Shard.

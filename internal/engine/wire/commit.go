@@ -196,10 +196,13 @@ func (m *OutcomeReply) Code(c *codec.Codec) {
 type RowWrite struct {
 	Key   []byte
 	Value model.Value
+	// IsIncrement means that the write adds Delta, which the shard has reserved, and has no Value.
+	IsIncrement bool
+	Delta       int64
 }
 
 // Code implements codec.Value.
 func (w *RowWrite) Code(c *codec.Codec) {
 	codec.Bytes(c, &w.Key)
-	w.Value.Code(c)
+	model.CodeWrite(c, &w.Value, &w.IsIncrement, &w.Delta)
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/deadlock"
@@ -92,6 +93,8 @@ type LockRequest struct {
 	Delegation *Delegation
 	// Modes, unless it is empty, has the mode of each key of a try, and replaces Mode.
 	Modes []model.Mode
+	// Changes has an element for each key if any is requested in model.Increment mode. Unless the request is a try, that is its only key.
+	Changes []model.BoundedDelta
 	// KeptKeyCount leading keys of a try or a return are not returned. A try upgrades no other key.
 	KeptKeyCount int
 	// ReturnedTry is the request number of the try that a return undoes.
@@ -138,14 +141,21 @@ func (m *LockRequest) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Delegation)
 	if m.Action == ActionAcquire {
 		m.Modes, m.KeptKeyCount, m.ReturnedTry = m.Modes[:0], 0, 0
-		return
+	} else {
+		codec.ReusedSlice(c, &m.Modes, codec.Int)
+		codec.Int(c, &m.KeptKeyCount)
+		codec.Int(c, &m.ReturnedTry)
 	}
-	codec.ReusedSlice(c, &m.Modes, codec.Int)
-	codec.Int(c, &m.KeptKeyCount)
-	codec.Int(c, &m.ReturnedTry)
+	codec.ReusedSlice(c, &m.Changes, codec.Struct)
 }
 
-// LockReply grants the first len(Values) keys of a request, or refuses it.
+// HasIncrements reports whether the request needs Changes.
+func (m *LockRequest) HasIncrements() bool {
+	return m.Mode == model.Increment || slices.Contains(m.Modes, model.Increment)
+}
+
+// LockReply grants the first len(Values) keys of a request, or refuses it. Unless
+// the request is a try or a return, a grant of no key means that its increment needs the exclusive mode.
 type LockReply struct {
 	Wait   model.WaitID
 	Shard  model.ShardID

@@ -14,7 +14,7 @@ import (
 // deterministicPackages are the state machines, and the libraries that they call.
 var deterministicPackages = []string{
 	"./deadlock", "./deadlock/internal/acyclic",
-	"./internal/base/codec", "./internal/engine/coordinator", "./internal/engine", "./internal/engine/locktable",
+	"./internal/base/codec", "./internal/engine/coordinator", "./internal/engine", "./internal/engine/locktable", "./internal/engine/escrow",
 	"./internal/engine/admission", "./internal/engine/backbone", "./internal/engine/codel", "./internal/engine/credit", "./internal/engine/snapshot",
 	"./internal/engine/loop", "./internal/base/model", "./internal/engine/replication", "./internal/engine/liveness", "./internal/engine/routing", "./internal/engine/shard",
 	"./internal/engine/health", "./internal/engine/balancer", "./internal/engine/shard/stored", "./internal/storage", "./internal/storage/diskshare",
@@ -100,7 +100,7 @@ func TestVerifySharesOnlyFormatsWithTheStore(t *testing.T) {
 	}
 	assert.Subset(t, slices.Concat(allowedPackages, listDependencies(t, "./deadlock")), dependencies)
 	assertReferences(t, parsePackages(t, allowedPackages...), "./deadlock",
-		`./deadlock\.((Attempt|Node|Shard|Txn|Wait)ID|Timestamp|Mode|Shared|Exclusive|Certificate(Edge|ID)?|ParseCertificateID)`)
+		`./deadlock\.((Attempt|Node|Shard|Txn|Wait)ID|Timestamp|Mode|Shared|Exclusive|Increment|Certificate(Edge|ID)?|ParseCertificateID)`)
 }
 
 func TestPublicPackagesDoNotDependOnTheServer(t *testing.T) {

@@ -149,6 +149,7 @@ func (r *runner) execute(ctx context.Context, source trace.Source, header histor
 	if err != nil {
 		return Summary{}, err
 	}
+	r.readInitialValues(ctx, source)
 	servers.pollNodes(ctx)
 	r.clock = newClock(r.options.StartAt)
 	header.StartTime = r.clock.origin.UnixMicro()

@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/client"
@@ -25,7 +26,9 @@ type execution struct {
 	barriers            []*barrier
 	reachedBarrierCount int
 	// keyCount, cancelTimer and isCallCanceled belong to the lock call in progress. Without one, keyCount is 0.
-	keyCount       int
+	keyCount int
+	// sentStepCount is the number of steps of the pipelined commit in progress, or 0.
+	sentStepCount  int
 	cancelTimer    *timers.Timer
 	isCallCanceled bool
 	// sleepTimer ends a sleep step.
@@ -53,6 +56,9 @@ func (e *execution) start(transaction *trace.Transaction, handleFinalRead finalR
 	if e.loop.options.Pipeline {
 		e.pipelined, _ = e.txn.(PipelinedTxn)
 	}
+	if _, hasSteps := e.txn.(PipelinedTxn); !hasSteps && slices.ContainsFunc(transaction.Steps, isIncrement) {
+		e.transaction.Steps = expandIncrements(transaction.Steps)
+	}
 	e.attempts, e.skippedRetryCount, e.isRetryCharged = e.attempts[:0], 0, false
 	e.barriers = e.loop.barriers.addMember(transaction)
 	e.isAbandoned, e.deadlineTimer = e.loop.isDrainExpired && handleFinalRead == nil, nil
@@ -65,7 +71,7 @@ func (e *execution) start(transaction *trace.Transaction, handleFinalRead finalR
 // expireDeadline acts like the end of a caller's context: it interrupts a lock call, but not a sleep or a commit.
 func (e *execution) expireDeadline() {
 	e.isAbandoned = true
-	if e.keyCount > 0 {
+	if e.keyCount > 0 || e.sentStepCount > 0 {
 		e.cancelLockCall()
 	}
 }
@@ -122,6 +128,8 @@ func (e *execution) startStep() (isComplete bool) {
 			return true
 		}
 		e.startRollback(err)
+	case trace.OpIncrement: // It runs with the commit.
+		return true
 	case trace.OpSleep:
 		e.sleepTimer = e.runAfter(step.Duration, e.runSteps)
 	case trace.OpBarrier:
@@ -199,6 +207,11 @@ func countBatchableLocks(steps []trace.Step) int {
 }
 
 func (e *execution) startCommit() {
+	if slices.ContainsFunc(e.transaction.Steps, isIncrement) {
+		e.cancelTimer, e.isCallCanceled = nil, false
+		e.startPipelinedCommit(nil, nil)
+		return
+	}
 	if e.pipelined == nil {
 		e.loop.ledger.applyChanges(e.record.changes)
 	}
@@ -210,7 +223,9 @@ func (e *execution) startCommit() {
 func (e *execution) startRollback(cause error) {
 	e.record.Finish = history.FinishRollback
 	e.record.FinishTime = e.loop.clock.getUnixMicro()
-	e.record.err = cause
+	if e.record.err = cause; errors.Is(cause, errOutOfBounds) {
+		e.record.err = nil
+	}
 	e.txn.Rollback()
 }
 
@@ -235,9 +250,11 @@ func (e *execution) finishCommit(err error) {
 		e.record.LockPoint = int64(txn.LockPoint())
 	}
 	isUnknown := errors.Is(err, client.ErrOutcomeUnknown)
-	if e.pipelined != nil && (err == nil || isUnknown) {
+	isAppliedAtEnd := e.pipelined != nil || e.record.IsPipelined
+	if isAppliedAtEnd && (err == nil || isUnknown) {
+		e.loop.ledger.applyIncrements(e.record.Increments, isUnknown)
 		e.loop.ledger.applyEndedCommit(&e.record, isUnknown, e.loop.clock.getUnixMicro())
-	} else if e.pipelined == nil && err != nil {
+	} else if !isAppliedAtEnd && err != nil {
 		e.loop.ledger.revertChanges(e.record.changes, isUnknown)
 	}
 	if err == nil {

@@ -19,7 +19,9 @@ const maxLedgerRows = 32_000_000
 // Changes are applied before their commit is sent, while the rows are locked. So a row's
 // first entry precedes all of the run's commits to it, in whatever order replies arrive.
 type ledger struct {
-	shards              []ledgerShard
+	shards []ledgerShard
+	// initialValues, unless it is nil, has every balance other than 0 from before the run, and replaces what the first writers read.
+	initialValues       map[uint64]int64
 	maxRowCount         int64
 	rowCount            atomic.Int64
 	untrackedWriteCount atomic.Uint64
@@ -67,7 +69,9 @@ func (l *ledger) applyChange(shard *ledgerShard, hash uint64, changed change) (i
 	case isTracked:
 		shard.expectedValues[hash] = value + changed.newValue - changed.oldValue
 	case l.rowCount.Add(1) <= l.maxRowCount:
-		shard.expectedValues[hash] = changed.newValue
+		if shard.expectedValues[hash] = changed.newValue; l.initialValues != nil {
+			shard.expectedValues[hash] += l.initialValues[hash] - changed.oldValue
+		}
 		shard.keys = append(binary.LittleEndian.AppendUint16(shard.keys, uint16(len(changed.key))), changed.key...)
 	default:
 		l.untrackedWriteCount.Add(1)
@@ -89,7 +93,7 @@ func (l *ledger) applyEndedCommit(attempt *record, isOutcomeUnknown bool, now in
 		shard, hash := l.lockShard(changed.key)
 		first, exists := shard.baselines[hash]
 		switch {
-		case !l.applyChange(shard, hash, changed):
+		case !l.applyChange(shard, hash, changed), l.initialValues != nil && !isOutcomeUnknown:
 		case isOutcomeUnknown, attempt.LockPoint == 0 && (!exists || attempt.FinishTime <= first.firstEndTime):
 			shard.isUncertain[hash] = true
 		case !exists:

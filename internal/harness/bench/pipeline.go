@@ -17,10 +17,10 @@ type PipelinedTxn interface {
 	LockPoint() uint64
 }
 
-// countPipelinedSteps counts the leading locks and adds. A lock with a limit needs a call of its own.
+// countPipelinedSteps counts the leading locks, adds and increments. A lock with a limit needs a call of its own.
 func countPipelinedSteps(steps []trace.Step) int {
 	return slices.IndexFunc(steps, func(step trace.Step) bool {
-		return step.Op != trace.OpAdd && (step.Op != trace.OpLock || step.Duration > 0 || step.CancelAfter > 0)
+		return step.Op != trace.OpAdd && step.Op != trace.OpIncrement && (step.Op != trace.OpLock || step.Duration > 0 || step.CancelAfter > 0)
 	})
 }
 
@@ -67,10 +67,14 @@ func (r *record) addPipelinedLock(step *trace.Step, now int64) {
 	}
 }
 
-// startPipelinedCommit reads the rows of calls before any add, for the history. The adds to the row that is locked last come last.
+// startPipelinedCommit reads the rows of calls before any add, for the history. The adds to the row that is locked last come last,
+// except for the increments. calls may be empty if there are some.
 func (e *execution) startPipelinedCommit(calls []history.LockCall, steps []trace.Step) {
 	attempt, sent := &e.record, e.loop.steps[:0]
-	attempt.Finish, attempt.FinishTime, attempt.IsPipelined = history.FinishCommit, calls[0].StartTime, true
+	attempt.Finish, attempt.FinishTime, attempt.IsPipelined = history.FinishCommit, e.loop.clock.getUnixMicro(), true
+	if len(calls) > 0 {
+		attempt.FinishTime = calls[0].StartTime
+	}
 	attempt.HasOnlyAddSteps = true
 	for index := range calls {
 		kind := client.StepRead
@@ -86,13 +90,15 @@ func (e *execution) startPipelinedCommit(calls []history.LockCall, steps []trace
 			}
 		}
 	}
-	e.loop.steps = sent
 	if err := e.applyAdds(false); err != nil {
 		e.keyCount, attempt.IsPipelined, attempt.Locks = 0, false, attempt.Locks[:len(attempt.Locks)-len(calls)]
 		e.startRollback(err)
 		return
 	}
-	e.pipelined.CommitSteps(e.encodeWrites(), sent, client.LockOption{})
+	e.loop.steps = e.appendIncrementSteps(sent)
+	e.sentStepCount = len(e.loop.steps)
+	txn, _ := e.txn.(PipelinedTxn) // Increments need it also without Options.Pipeline.
+	txn.CommitSteps(e.encodeWrites(), e.loop.steps, client.LockOption{})
 }
 
 // applyAdds records the adds before the commit: those to the rows of the call in progress if isOfCall, and otherwise the rest.
@@ -114,12 +120,16 @@ func (e *execution) applyAdds(isOfCall bool) error {
 // handlePipelinedResult computes the writes from the rows that were read, so that later reads check the node's sums.
 func (e *execution) handlePipelinedResult(rows []client.Row, err error) {
 	attempt := &e.record
-	e.finishLockCalls(rows[:min(e.keyCount, len(rows))], e.isCallCanceled || errors.Is(err, client.ErrClosed))
+	isCanceled, isOutOfBounds := e.isCallCanceled || errors.Is(err, client.ErrClosed), e.isOutOfBounds(err)
+	e.finishLockCalls(rows[:min(e.keyCount, len(rows))], isCanceled)
 	_ = e.applyAdds(true) // The node has checked the same sums and inserts.
-	e.keyCount, attempt.Writes = 0, attempt.Writes[:0]
+	e.finishIncrements(isCanceled)
+	e.keyCount, e.sentStepCount, attempt.Writes = 0, 0, attempt.Writes[:0]
 	attempt.encodeWrites()
 	if errors.Is(err, client.ErrConditionFailed) { // Without Options.Pipeline, an invalid add is rolled back.
-		attempt.Finish, attempt.Writes = history.FinishRollback, nil
+		if attempt.Finish, attempt.Writes, attempt.Increments = history.FinishRollback, nil, nil; isOutOfBounds {
+			err = nil
+		}
 		e.finishAttempt(model.OutcomeRolledBack, err)
 		return
 	}

@@ -24,10 +24,11 @@ type record struct {
 	isAbandoned, isOutOfAttempts bool
 	// inline backs the slices of a small attempt, which then touches one block of memory.
 	inline struct {
-		values  [16 * inlineRowCount]byte
-		locks   [inlineRowCount]history.LockCall
-		changes [inlineRowCount]change
-		writes  [inlineRowCount]model.Write
+		values     [16 * inlineRowCount]byte
+		locks      [inlineRowCount]history.LockCall
+		changes    [inlineRowCount]change
+		increments [inlineRowCount]history.Increment
+		writes     [inlineRowCount]model.Write
 	}
 }
 
@@ -48,7 +49,7 @@ type attemptResult struct {
 func (r *record) reset(transaction *trace.Transaction, startTime int64, isFinalRead bool) {
 	r.Attempt = history.Attempt{
 		Label: transaction.ID, Priority: transaction.Priority, StartTime: startTime, IsFinalRead: isFinalRead,
-		Locks: r.inline.locks[:0], Writes: r.inline.writes[:0],
+		Locks: r.inline.locks[:0], Writes: r.inline.writes[:0], Increments: r.inline.increments[:0],
 	}
 	r.changes, r.valueBuffer = r.inline.changes[:0], r.inline.values[:0]
 }
@@ -99,6 +100,9 @@ func (r *record) addDelta(step *trace.Step) error {
 	value := r.changes[index].newValue
 	if (value+delta < value) != (delta < 0) {
 		return fmt.Errorf("row %q: %d plus delta %d overflows int64", key, value, delta)
+	}
+	if minimum, maximum := step.GetBounds(); value+delta < minimum || value+delta > maximum {
+		return errOutOfBounds
 	}
 	r.changes[index].newValue += delta
 	r.changes[index].valueBytes = step.ValueBytes

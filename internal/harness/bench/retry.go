@@ -54,7 +54,7 @@ func (e *execution) strengthenUpgradedLocks() {
 	for index := range e.transaction.Steps {
 		if step := &e.transaction.Steps[index]; step.Mode == model.Shared {
 			if last := e.record.findLock(step.Key); last != nil {
-				step.Mode = last.Mode
+				step.Mode = step.Mode.Combine(last.Mode)
 			}
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/harness/trace"
@@ -29,8 +31,12 @@ type readAhead struct {
 	transactions chan *trace.Transaction
 	interrupt    <-chan struct{}
 	// err is set before transactions is closed.
-	err error
+	err           error
+	hasIncrements atomic.Bool
 }
+
+// HasIncrements implements incrementSource.
+func (r *readAhead) HasIncrements() bool { return r.hasIncrements.Load() }
 
 // startReadAhead returns once its buffer is full, so that an error in a short trace is
 // reported before any of it runs.
@@ -56,6 +62,9 @@ func (r *readAhead) fill(source trace.Source, filled chan<- error) {
 			close(r.transactions)
 			filled <- err
 			return
+		}
+		if slices.ContainsFunc(transaction.Steps, isIncrement) {
+			r.hasIncrements.Store(true)
 		}
 		select {
 		case r.transactions <- transaction:

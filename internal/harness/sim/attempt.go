@@ -31,6 +31,9 @@ type step struct {
 	prefersAdds bool
 	// namesPrimary makes a pipelined call name a random one of its writes as the primary.
 	namesPrimary bool
+	// A pipelined call increments the keys of increments, and incrementPercent of the others that it would write.
+	increments       []history.Increment
+	incrementPercent int
 }
 
 // attempt is the client side of one transaction attempt.

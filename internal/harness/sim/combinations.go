@@ -21,11 +21,12 @@ const (
 	traitFenced
 	traitReclaimed
 	traitHandedOver
+	traitIncrement
 	traitCount
 )
 
 var traitNames = [traitCount]string{
-	"pipelined", "committed reads", "resumed", "looked up", "operator cancel", "released early", "fenced", "reclaimed", "handed over",
+	"pipelined", "committed reads", "resumed", "looked up", "operator cancel", "released early", "fenced", "reclaimed", "handed over", "increment",
 }
 
 type traitSet [traitCount]bool
@@ -67,6 +68,7 @@ func (a *attempt) countTraitPairs() {
 	traits := a.traits[a.Txn]
 	traits[traitPipelined], traits[traitCommittedRead] = a.IsPipelined, a.needsCommittedValues
 	traits[traitResumed], traits[traitOperatorCancel] = a.resume.GetGeneration() > 0, a.operatorCancelCount > 0
+	traits[traitIncrement] = len(a.Increments) > 0
 	for second := range traitCount {
 		for first := range second {
 			a.coverage.incrementIf(traits[first] && traits[second], pairCounters[first][second])

@@ -116,6 +116,7 @@ func (c Coverage) addEngineStats(stopped *engine.Engine) {
 	c[counterUsedTokens] += replicationStats.RestartTokensUsed
 	c[counterTokenMismatches] += replicationStats.RestartTokenMismatches
 	stats := stopped.GetStats()
+	c[counterRefusedIncrements] += stats.RefusedIncrements
 	c[counterOutOfOrderGrants] += stats.OutOfOrderGrants
 	c.incrementIf(stats.Admission.AdmissionDelay > 0, counterAdmissionDelays)
 }

@@ -30,6 +30,8 @@ const (
 	featureEarlyResumes feature = "early resumes"
 	// featureHotRows has enough clients on a few rows for admission control to delay some.
 	featureHotRows feature = "hot rows"
+	// featureIncrements has pipelined calls increment rows, often near a bound.
+	featureIncrements feature = "increments"
 	// featureCleanStops allows the fault in which a node issues restart tokens before it exits.
 	featureCleanStops feature = "clean stops"
 )
@@ -46,7 +48,7 @@ var featureOptions = []featureOption{
 	{featurePipelinedCalls, 50}, {featureDeletes, 50}, {featureLargeValues, 25}, {featureCommittedReads, 50},
 	{featureResumes, 75}, {featureOperatorCancels, 50}, {featureOpenLookups, 50}, {featureSnapshots, 40},
 	{featureRestores, 15}, {featureRings, 30}, {featureSlowHolders, 20}, {featureHotRows, 15},
-	{featureEarlyResumes, 40}, {featureCleanStops, 75},
+	{featureEarlyResumes, 40}, {featureCleanStops, 75}, {featureIncrements, 60},
 }
 
 // featureSet is in the order of featureOptions.

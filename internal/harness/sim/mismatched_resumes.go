@@ -19,7 +19,8 @@ func reverseWrites(call *pb.Call) *pb.Call {
 	call.PrimaryKey = nil
 	slices.Reverse(call.GetWrites())
 	if first := slices.IndexFunc(call.GetSteps(), func(step *pb.Step) bool {
-		return step.GetKind() != pb.StepKind_STEP_KIND_READ && step.GetKind() != pb.StepKind_STEP_KIND_EXPECT_ABSENT
+		return step.GetKind() != pb.StepKind_STEP_KIND_READ && step.GetKind() != pb.StepKind_STEP_KIND_EXPECT_ABSENT &&
+			step.GetKind() != pb.StepKind_STEP_KIND_INCREMENT // It is among the reads, whose values the attempt takes by their index.
 	}); first >= 0 {
 		slices.Reverse(call.GetSteps()[first:])
 	}

@@ -90,8 +90,11 @@ func (a *attempt) isEndedByFailedCancel() bool {
 // makeHistoryRecord reports an operator's lookup, which a history cannot express, as the client's cancel. An add without a reply has its delta.
 func (a *attempt) makeHistoryRecord() history.Attempt {
 	record := a.Attempt
+	if len(a.Increments) > 0 {
+		record.Writes = slices.DeleteFunc(slices.Clone(a.Writes), func(write model.Write) bool { return a.hasIncrementOf(write.Key) })
+	}
 	if a.IsPipelined && a.LockPoint == 0 {
-		record.Writes = slices.Clone(a.Writes)
+		record.Writes = slices.Clone(record.Writes)
 		for index, write := range record.Writes {
 			if delta, isAdd := a.pipeline.deltas[write.Key]; isAdd && !write.Value.Exists {
 				record.Writes[index].Value = model.Value{Data: strconv.AppendInt(nil, delta, 10), Exists: true}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/verify"
 )
@@ -20,7 +19,7 @@ func (o *lockOracle) checkPassing(grant *lockEntry, record *eventlog.Record) {
 		return
 	}
 	for _, writer := range lock.queue {
-		if writer.mode != model.Exclusive {
+		if !writer.conflictsWith(grant) {
 			continue
 		}
 		o.coverage.incrementIf(wasQueued, counterPassingWaits)

@@ -25,7 +25,7 @@ func (o *lockOracle) checkLockOrder(record *eventlog.Record) {
 	allowedModes := attempts[index].listLocksBefore(record.Key, record.Mode)
 	for _, table := range o.tables {
 		for _, grant := range table.grants[record.Txn] {
-			if grant.mode > allowedModes[grant.lock.key] {
+			if allowed := allowedModes[grant.lock.key]; allowed != grant.mode && allowed != model.Exclusive {
 				o.reportViolation(verify.P9, "%s waits for key %q while it holds the later key %q (%s)", record.Txn, record.Key, grant.lock.key, grant.mode)
 			}
 		}
@@ -43,7 +43,10 @@ func (a *attempt) listLocksBefore(key string, mode model.Mode) map[string]model.
 	}
 	modes := map[string]model.Mode{}
 	for _, lock := range locks {
-		if lock.Key == key && lock.Mode >= mode {
+		if lock.Mode == model.Increment { // It may need the exclusive mode.
+			lock.Mode = model.Exclusive
+		}
+		if lock.Key == key && (lock.Mode == mode || lock.Mode == model.Exclusive) {
 			break
 		}
 		modes[lock.Key] = max(modes[lock.Key], lock.Mode)

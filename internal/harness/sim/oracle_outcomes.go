@@ -38,7 +38,7 @@ func (a *attempt) isOutcomeRequested() bool {
 	case model.OutcomeCommitted:
 		return a.Finish == history.FinishCommit
 	case model.OutcomeConditionFailed:
-		return a.pipeline.absentKey != ""
+		return a.pipeline.absentKey != "" || len(a.Increments) > 0
 	case model.OutcomeRolledBack:
 		return a.Finish == history.FinishRollback
 	case model.OutcomeCanceled:

@@ -41,7 +41,7 @@ func (o *lockOracle) checkContinuity(reclaimed *lockEntry) {
 	grants := o.reclaims.grantsByKey[reclaimed.lock.key]
 	for index := len(grants) - 1; index >= 0; index-- {
 		switch earlier := &grants[index]; {
-		case earlier.Txn == reclaimed.Txn && earlier.mode >= reclaimed.mode:
+		case earlier.Txn == reclaimed.Txn && (earlier.mode == reclaimed.mode || earlier.mode == model.Exclusive):
 			return
 		case earlier.conflictsWith(reclaimed):
 			o.reportViolation(verify.P6, "%s reclaimed key %q after it was granted to %s", reclaimed.Txn, reclaimed.lock.key, earlier.Txn)

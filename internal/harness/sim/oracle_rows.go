@@ -26,8 +26,8 @@ type rowOracle struct {
 	// sinkEpochs has the epoch in which each event loop last led each shard.
 	sinkEpochs map[sinkShard]uint64
 	// lostWriters has, for each key in serial order, those of them that did not commit.
-	lostWriters   map[string][]*attempt
-	maxValueBytes map[string]int
+	lostWriters                    map[string][]*attempt
+	maxValueBytes, incrementCounts map[string]int
 	// lastGrants has the instant of each transaction's last new lock.
 	lastGrants map[model.TxnID]int64
 	// lastInstant numbers events in true order, also within one reading of the clock.
@@ -66,6 +66,7 @@ func newRowOracle(w *world) *rowOracle {
 	return &rowOracle{
 		world: w, versions: map[string][]*version{}, earlyReleases: map[shardTxn][]earlyRelease{}, grantEpochs: map[epochGrant]bool{},
 		lostWriters: map[string][]*attempt{}, lastGrants: map[model.TxnID]int64{}, maxValueBytes: map[string]int{}, sinkEpochs: map[sinkShard]uint64{},
+		incrementCounts: map[string]int{},
 	}
 }
 
@@ -154,15 +155,15 @@ func (o *rowOracle) getLatest(key string) *version { return o.versions[key][len(
 
 func (o *rowOracle) executeAttempt(a *attempt) {
 	for _, lock := range a.Locks {
-		a.readVersions = append(a.readVersions, o.getLatest(lock.Key))
+		if lock.Mode != model.Increment {
+			a.readVersions = append(a.readVersions, o.getLatest(lock.Key))
+		}
 		if expected := o.getLatest(lock.Key).value; lock.Granted && !areValuesEqual(lock.Value, expected) {
 			o.reportViolation(verify.P5, "%s ended as %s with value %.32q of key %q; expected %.32q",
 				a.Txn, a.Outcome, lock.Value.Data, lock.Key, expected.Data)
 		}
 	}
-	if key := a.pipeline.absentKey; key != "" && o.getLatest(key).value.Exists == (a.Outcome == model.OutcomeCommitted) {
-		o.reportViolation(verify.P5, "%s ended as %s, which its condition on key %q contradicts", a.Txn, a.Outcome, key)
-	}
+	o.checkConditions(a)
 	for index := range a.Writes {
 		write := &a.Writes[index]
 		a.applyDelta(write.Key, o.getLatest(write.Key).value)

@@ -16,7 +16,7 @@ func (w *world) checkSnapshots() {
 			w.reportViolation(verify.P5, "snapshot %s, begun at %s, %s", reader.id, reader.beginTime, finding)
 		}
 		if w.recording != nil {
-			w.recording.Attempts = append(w.recording.Attempts, reader.Attempt)
+			w.recording.Attempts = append(w.recording.Attempts, reader.makeHistoryRecord())
 		}
 	}
 }
@@ -40,18 +40,15 @@ func (o *rowOracle) findContradiction(reader *snapshotReader, excluded map[*atte
 	var visible, later []*attempt
 	for _, read := range reader.Reads {
 		o.addKey(read.Key)
-		var seen *version
-		for _, v := range o.versions[read.Key] {
-			if areValuesEqual(v.value, read.Value) && !excluded[v.writer] && (v.writer == nil || v.writer.StartTime <= reader.FinishTime) {
-				seen = v
-			}
-		}
-		if seen == nil {
+		seenWriters, overwriters, isFound := o.findSeenWriters(reader, read, excluded)
+		if !isFound {
 			return fmt.Sprintf("read value %.32q of key %q, which was not committed by then", read.Value.Data, read.Key)
 		}
-		visible = append(visible, seen.writer)
-		if seen.overwriter != nil && !slices.Contains(later, seen.overwriter) {
-			later = append(later, seen.overwriter)
+		visible = append(visible, seenWriters...)
+		for _, overwriter := range overwriters {
+			if !slices.Contains(later, overwriter) {
+				later = append(later, overwriter)
+			}
 		}
 	}
 	candidates := slices.DeleteFunc(slices.Clone(o.ended), func(a *attempt) bool {
@@ -80,5 +77,6 @@ func mustPrecede(first, second *attempt) bool {
 		return first.EndTime < second.StartTime
 	}
 	return slices.ContainsFunc(first.readVersions, func(read *version) bool { return read.overwriter == second }) ||
-		slices.ContainsFunc(second.readVersions, func(read *version) bool { return read.writer == first })
+		slices.ContainsFunc(second.readVersions, func(read *version) bool { return read.writer == first }) ||
+		first.serialInstant < second.serialInstant && hasIncrementConflict(first, second)
 }

@@ -54,7 +54,7 @@ type recordLocation struct {
 func (l recordLocation) isDurable() bool { return l.timestamp <= l.sink.durableTimestamp }
 
 func (e *lockEntry) conflictsWith(other *lockEntry) bool {
-	return e.Txn != other.Txn && (e.mode == model.Exclusive || other.mode == model.Exclusive)
+	return e.Txn != other.Txn && (e.mode == model.Exclusive || other.mode != e.mode)
 }
 
 func findEntry(entries []*lockEntry, txn model.TxnID) *lockEntry {

@@ -26,14 +26,18 @@ func (a *attempt) preparePipelinedCall(call *pb.Call, current *step) {
 	a.prepareLockCall(call, current)
 	call.Keys, call.Exclusive = nil, nil
 	locks := a.Locks[len(a.Locks)-len(current.keys):]
-	for _, lock := range locks {
-		call.Steps = append(call.Steps, &pb.Step{Kind: pb.StepKind_STEP_KIND_READ, Key: []byte(lock.Key)})
+	a.bufferedWriteCount = len(a.Writes)
+	for index := range locks {
+		first := &pb.Step{Kind: pb.StepKind_STEP_KIND_READ, Key: []byte(locks[index].Key)}
+		if increment, isSelected := a.selectIncrement(current, &locks[index]); isSelected {
+			first = a.addIncrementStep(&locks[index], increment)
+		}
+		call.Steps = append(call.Steps, first)
 	}
 	if key := drawElement(a.random, locks).Key; current.hasCondition && a.findWrite(key) == nil {
 		a.pipeline.absentKey = key
 		call.Steps = append(call.Steps, &pb.Step{Kind: pb.StepKind_STEP_KIND_EXPECT_ABSENT, Key: []byte(key)})
 	}
-	a.bufferedWriteCount = len(a.Writes)
 	for _, lock := range locks {
 		if lock.Mode == model.Exclusive && a.findWrite(lock.Key) == nil {
 			call.Steps, a.primaryKey = append(call.Steps, a.addWriteStep(lock.Key, current.prefersAdds)), lock.Key
@@ -75,9 +79,9 @@ func (a *attempt) reserveID(call *pb.Call) model.TxnID {
 
 // handlePipelinedRows records the stored values that the leading read steps returned.
 func (a *attempt) handlePipelinedRows(values []model.Value) {
-	for index := range a.steps[0].keys {
+	for index := range min(len(a.steps[0].keys), len(values)) { // A failed increment ends them.
 		lock := &a.Locks[len(a.Locks)-len(a.steps[0].keys)+index]
-		if !slices.ContainsFunc(a.Writes[:a.bufferedWriteCount], func(write model.Write) bool { return write.Key == lock.Key }) {
+		if lock.Mode != model.Increment && !slices.ContainsFunc(a.Writes[:a.bufferedWriteCount], func(write model.Write) bool { return write.Key == lock.Key }) {
 			lock.Granted, lock.Value, lock.EndTime = true, values[index], a.getUnixMicroseconds()
 			a.applyDelta(lock.Key, lock.Value)
 		}
@@ -87,15 +91,14 @@ func (a *attempt) handlePipelinedRows(values []model.Value) {
 // applyDelta completes the write of key, if that is an add.
 func (a *attempt) applyDelta(key string, stored model.Value) {
 	if delta, isAdd := a.pipeline.deltas[key]; isAdd {
-		number, _ := strconv.ParseInt(string(stored.Data), 10, 64)
-		a.findWrite(key).Value = model.Value{Data: strconv.AppendInt(nil, number+delta, 10), Exists: true}
+		a.findWrite(key).Value = model.Value{Data: strconv.AppendInt(nil, parseNumber(stored)+delta, 10), Exists: true}
 	}
 }
 
 // subtractDelta is the inverse of applyDelta. isPossible is false if no add of the attempt can have given sum.
 func (a *attempt) subtractDelta(key string, sum model.Value) (operand model.Value, isPossible bool) {
 	delta, isAdd := a.pipeline.deltas[key]
-	number, _ := strconv.ParseInt(string(sum.Data), 10, 64)
+	number := parseNumber(sum)
 	if number > delta {
 		operand = model.Value{Data: strconv.AppendInt(nil, number-delta, 10), Exists: true}
 	}
@@ -108,6 +111,9 @@ func (c *client) convertToPipelined(steps []step) []step {
 	merged := steps[firstIndex]
 	merged.operation, merged.keys, merged.hasCondition = pb.Operation_OPERATION_COMMIT_STEPS, nil, c.random.drawBool(15)
 	merged.namesPrimary = c.random.drawBool(50)
+	if c.plan.features.contains(featureIncrements) {
+		merged.incrementPercent = 80
+	}
 	for _, lock := range steps[firstIndex : len(steps)-1] {
 		merged.keys = append(merged.keys, lock.keys...)
 		if lock.operation == pb.Operation_OPERATION_LOCK_SHARED {

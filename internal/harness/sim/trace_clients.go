@@ -166,7 +166,7 @@ func (t *traceTransaction) convertSteps() (steps []step, barrierStep *trace.Step
 	var delay time.Duration
 	for index := range t.source.Steps {
 		switch source := &t.source.Steps[index]; source.Op {
-		case trace.OpLock:
+		case trace.OpLock, trace.OpIncrement: // These clients make no pipelined call.
 			operation := pb.Operation_OPERATION_LOCK_EXCLUSIVE
 			if source.Mode == model.Shared {
 				operation = pb.Operation_OPERATION_LOCK_SHARED

@@ -44,6 +44,8 @@ const (
 	fieldParties
 	fieldValueBytes
 	fieldInsert
+	fieldMinimum
+	fieldMaximum
 )
 
 func (p *parser) parseLine(line []byte) (*Transaction, error) {
@@ -162,6 +164,12 @@ func (p *parser) parseStepField(step *Step, name []byte) (field stepField, err e
 	case "delta":
 		field = fieldDelta
 		step.Delta, err = decodeInteger[int64](&p.valueDecoder, math.MinInt64, math.MaxInt64)
+	case "minimum":
+		field, step.Minimum = fieldMinimum, new(int64)
+		*step.Minimum, err = decodeInteger[int64](&p.valueDecoder, math.MinInt64, math.MaxInt64)
+	case "maximum":
+		field, step.Maximum = fieldMaximum, new(int64)
+		*step.Maximum, err = decodeInteger[int64](&p.valueDecoder, math.MinInt64, math.MaxInt64)
 	case "value_bytes":
 		field = fieldValueBytes
 		step.ValueBytes, err = decodeInteger(&p.valueDecoder, 0, model.MaxValueBytes)

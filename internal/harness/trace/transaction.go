@@ -3,6 +3,7 @@
 package trace
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -20,9 +21,10 @@ const (
 	OpBarrier
 	OpCommit
 	OpRollback
+	OpIncrement
 )
 
-var opNames = [...]string{"", "lock", "add", "sleep", "barrier", "commit", "rollback"}
+var opNames = [...]string{"", "lock", "add", "sleep", "barrier", "commit", "rollback", "increment"}
 
 // String returns the op as a trace spells it.
 func (o Op) String() string { return opNames[o] }
@@ -32,9 +34,11 @@ type Step struct {
 	Op      Op
 	Mode    model.Mode // of a lock
 	Parties int32      // of a barrier
-	// Key is the row of a lock or an add, or the name of a barrier.
+	// Key is the row of a lock, an add or an increment, or the name of a barrier.
 	Key   string
 	Delta int64
+	// Minimum and Maximum, unless they are nil, bound the sum of an increment.
+	Minimum, Maximum *int64
 	// ValueBytes, if positive, makes an add write a document of that size instead of a decimal number.
 	ValueBytes int
 	// IsInsert makes an add fail if its row exists. A pipelined call can then write its document without a read.
@@ -43,6 +47,18 @@ type Step struct {
 	Duration time.Duration
 	// CancelAfter is when the client cancels a lock call; 0 is never.
 	CancelAfter time.Duration
+}
+
+// GetBounds returns Minimum and Maximum, or the limits of int64.
+func (s *Step) GetBounds() (minimum, maximum int64) {
+	minimum, maximum = math.MinInt64, math.MaxInt64
+	if s.Minimum != nil {
+		minimum = *s.Minimum
+	}
+	if s.Maximum != nil {
+		maximum = *s.Maximum
+	}
+	return minimum, maximum
 }
 
 // Transaction is one line of a trace.

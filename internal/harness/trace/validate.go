@@ -9,13 +9,16 @@ import (
 )
 
 // stepFieldNames is indexed by the bit number of a stepField.
-var stepFieldNames = [...]string{"key", "mode", "timeout_us", "cancel_after_us", "delta", "duration_us", "name", "parties", "value_bytes", "insert"}
+var stepFieldNames = [...]string{
+	"key", "mode", "timeout_us", "cancel_after_us", "delta", "duration_us", "name", "parties", "value_bytes", "insert", "minimum", "maximum",
+}
 
 var fieldsByOp = [len(opNames)]struct{ required, optional stepField }{
-	OpLock:    {required: fieldKey | fieldMode, optional: fieldTimeout | fieldCancelAfter},
-	OpAdd:     {required: fieldKey | fieldDelta, optional: fieldValueBytes | fieldInsert},
-	OpSleep:   {required: fieldDuration},
-	OpBarrier: {required: fieldName | fieldParties},
+	OpLock:      {required: fieldKey | fieldMode, optional: fieldTimeout | fieldCancelAfter},
+	OpAdd:       {required: fieldKey | fieldDelta, optional: fieldValueBytes | fieldInsert},
+	OpIncrement: {required: fieldKey | fieldDelta, optional: fieldMinimum | fieldMaximum},
+	OpSleep:     {required: fieldDuration},
+	OpBarrier:   {required: fieldName | fieldParties},
 }
 
 func (f stepField) getFirstName() string { return stepFieldNames[bits.TrailingZeros16(uint16(f))] }
@@ -47,7 +50,7 @@ func validateTransaction(transaction *Transaction) error {
 		if isLast := index == len(transaction.Steps)-1; isLast != (op == OpCommit || op == OpRollback) {
 			return fmt.Errorf("steps[%d].op: found %q; the last step, and no other, must be commit or rollback", index, op)
 		}
-		if op == OpLock {
+		if op == OpLock || op == OpIncrement {
 			lockCount++
 		}
 	}

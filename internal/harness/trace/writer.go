@@ -68,13 +68,19 @@ func encodeStep(encoder *jx.Encoder, step *Step) {
 		if step.CancelAfter > 0 {
 			encodeInteger(encoder, "cancel_after_us", step.CancelAfter.Microseconds())
 		}
-	case OpAdd:
+	case OpAdd, OpIncrement:
 		encodeString(encoder, "key", step.Key)
 		encodeInteger(encoder, "delta", step.Delta)
 		if step.ValueBytes > 0 {
 			encodeInteger(encoder, "value_bytes", int64(step.ValueBytes))
 		}
 		encodeIfTrue(encoder, "insert", step.IsInsert)
+		if step.Minimum != nil {
+			encodeInteger(encoder, "minimum", *step.Minimum)
+		}
+		if step.Maximum != nil {
+			encodeInteger(encoder, "maximum", *step.Maximum)
+		}
 	case OpSleep:
 		encodeInteger(encoder, "duration_us", step.Duration.Microseconds())
 	case OpBarrier:

@@ -20,6 +20,7 @@ type Generator struct {
 	// class is that of all streams if hasOneClass, and otherwise their prefix.
 	class          string
 	hasOneClass    bool
+	hasIncrements  bool
 	valueSizes     *valueSizes
 	maxAttempts    int
 	kind           kind

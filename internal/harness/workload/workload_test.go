@@ -41,7 +41,7 @@ func collectTransactions(t *testing.T, source trace.Source) []*trace.Transaction
 func getLockedKeys(transaction *trace.Transaction) []string {
 	var keys []string
 	for _, step := range transaction.Steps {
-		if step.Op == trace.OpLock {
+		if step.Op == trace.OpLock || step.Op == trace.OpIncrement {
 			keys = append(keys, step.Key)
 		}
 	}

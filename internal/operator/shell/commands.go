@@ -15,7 +15,7 @@ const defaultLabel = "shell"
 
 var errNoTransaction = fmt.Errorf("%w: no transaction is open", ErrInvalidCommand)
 
-var writeCommandNames = []string{"put", "delete", "add"}
+var writeCommandNames = []string{"put", "delete", "add", "increment"}
 
 type command struct {
 	name, parameters           string
@@ -37,6 +37,7 @@ func listCommands() []command {
 		{"put", "KEY VALUE", 2, 2, (*Shell).runPut, "lock and write a row"},
 		{"delete", "KEY", 1, 1, (*Shell).runDelete, "lock and delete a row"},
 		{"add", "KEY DELTA [MIN [MAX]]", 2, 4, (*Shell).runAdd, "add to a decimal integer, unless the sum is out of bounds"},
+		{"increment", "KEY DELTA [MIN [MAX]]", 2, 4, (*Shell).runIncrement, "add without a result, and without waiting for other increments"},
 		{"expect", "KEY [VALUE]", 1, 2, (*Shell).runExpect, "fail unless the row has VALUE or, without VALUE, is absent"},
 		{"pipeline", "", 0, 0, (*Shell).runPipeline, "queue the next commands, and send them with commit in one call"},
 		{"snapshot", "[PREFIX]", 0, 1, (*Shell).runSnapshot, "start a read-only transaction, in which get and scan take no locks"},
@@ -53,7 +54,7 @@ func listCommands() []command {
 func FormatHelp() string {
 	var text strings.Builder
 	for _, command := range listCommands() {
-		fmt.Fprintf(&text, "  %-29s %s\n", command.formatUsage(), command.description)
+		fmt.Fprintf(&text, "  %-31s %s\n", command.formatUsage(), command.description)
 	}
 	text.WriteString(`
 Outside a transaction, each command commits on its own. Ctrl-C cancels a wait.

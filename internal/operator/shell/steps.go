@@ -9,7 +9,7 @@ import (
 	"github.com/edgechase/edgechase/client"
 )
 
-var errNoPipeline = fmt.Errorf("%w: inside a transaction, expect and add must follow pipeline", ErrInvalidCommand)
+var errNoPipeline = fmt.Errorf("%w: inside a transaction, expect, add and increment must follow pipeline", ErrInvalidCommand)
 
 func (s *Shell) runPipeline(context.Context, []string) error {
 	switch {
@@ -32,6 +32,14 @@ func (s *Shell) runExpect(ctx context.Context, arguments []string) error {
 }
 
 func (s *Shell) runAdd(ctx context.Context, arguments []string) error {
+	return s.runAddition(ctx, client.StepAdd, arguments)
+}
+
+func (s *Shell) runIncrement(ctx context.Context, arguments []string) error {
+	return s.runAddition(ctx, client.StepIncrement, arguments)
+}
+
+func (s *Shell) runAddition(ctx context.Context, kind client.StepKind, arguments []string) error {
 	var numbers [3]*int64
 	for index, word := range arguments[1:] {
 		number, err := strconv.ParseInt(word, 10, 64)
@@ -40,7 +48,7 @@ func (s *Shell) runAdd(ctx context.Context, arguments []string) error {
 		}
 		numbers[index] = &number
 	}
-	return s.runStep(ctx, client.Step{Kind: client.StepAdd, Key: arguments[0], Delta: *numbers[0], Minimum: numbers[1], Maximum: numbers[2]})
+	return s.runStep(ctx, client.Step{Kind: kind, Key: arguments[0], Delta: *numbers[0], Minimum: numbers[1], Maximum: numbers[2]})
 }
 
 // runStep queues step, or commits it on its own outside a transaction.

@@ -90,7 +90,7 @@ func (e *Evidence) addRecord(origin *source.Stream, record *eventlog.Record) {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if grants != nil && record.Type == eventlog.Grant && record.Mode == model.Exclusive {
+	if grants != nil && record.Type == eventlog.Grant && record.Mode != model.Shared {
 		grants[txn] = record.Timestamp
 	}
 	if target != nil {

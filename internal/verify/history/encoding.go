@@ -7,8 +7,8 @@ import "github.com/edgechase/edgechase/internal/base/codec"
 // then an empty record that marks a complete file.
 const (
 	fileMagic = "EDGECHASE-HISTORY"
-	// formatVersion 1 has no snapshots or lock points, 2 no omitted member counts or resume nodes, and 3 no HasOnlyAddSteps.
-	formatVersion = 4
+	// formatVersion 1 has no snapshots or lock points, 2 no omitted member counts or resume nodes, 3 no HasOnlyAddSteps, and 4 no increments.
+	formatVersion = 5
 
 	// maxRecordBytes bounds the allocation that a damaged length prefix can cause.
 	maxRecordBytes = 64 << 20
@@ -69,6 +69,9 @@ func (a *Attempt) Code(c *codec.Codec) {
 	} else {
 		a.Reads = nil
 	}
+	if c.IsDecoding() {
+		a.Increments = a.Increments[:0]
+	}
 	if isVersion1 := c.IsAtEnd(); isVersion1 {
 		a.IsPipelined, a.LockPoint, a.OmittedMemberCount, a.ResumeNode, a.HasOnlyAddSteps = false, 0, 0, 0, false
 		return
@@ -86,6 +89,9 @@ func (a *Attempt) Code(c *codec.Codec) {
 		return
 	}
 	codec.Bool(c, &a.HasOnlyAddSteps)
+	if c.IsDecoding() && !c.IsAtEnd() || len(a.Increments) > 0 {
+		codec.ReusedSlice(c, &a.Increments, codec.Struct)
+	}
 }
 
 func (l *LockCall) code(c *codec.Codec, baseTime int64) {

@@ -35,6 +35,8 @@ type Attempt struct {
 	HasOnlyAddSteps bool
 	// LockPoint is Reply.lock_point of the last call that took locks, or 0.
 	LockPoint int64
+	// Increments are the increment steps of a pipelined call, in order.
+	Increments []Increment
 	// Reads has the rows that a snapshot returned. Its Finish is FinishSnapshot, and its begin call lasted from StartTime to FinishTime.
 	Reads []model.Write
 }

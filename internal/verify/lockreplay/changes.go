@@ -137,4 +137,4 @@ type holdEdge struct {
 	index, ownerIndex int // in lock.holds and in owner.holds
 }
 
-func isConflict(a, b model.Mode) bool { return a == model.Exclusive || b == model.Exclusive }
+func isConflict(a, b model.Mode) bool { return a == model.Exclusive || a != b }

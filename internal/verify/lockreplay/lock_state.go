@@ -233,7 +233,7 @@ func (p *shardPartition) applyGrant(entry *txnEntry, e *event) {
 		entry.grants = append(entry.grants, g)
 	}
 	g.generation = table.generation
-	if e.mode <= g.mode {
+	if e.mode == g.mode || g.mode == model.Exclusive {
 		return
 	}
 	if isUpgrade := g.mode != 0; !isUpgrade && !e.isCarried && !e.isReclaim() && (!wasQueued || e.subtype == eventlog.GrantPassing) {

@@ -51,7 +51,7 @@ func (p *shardPartition) checkPassing(lock *rowLock, e *event) {
 		}
 	}
 	if !slices.ContainsFunc(lock.holders, func(g *grant) bool {
-		return g.mode == model.Shared && g.since < first.since && g.since+minSlowHoldTime <= e.Timestamp
+		return g.mode == e.mode && g.since < first.since && g.since+minSlowHoldTime <= e.Timestamp
 	}) {
 		p.findings.AddAt(e.Timestamp, findings.NewViolation(report.P9, []model.TxnID{e.txn, first.txn},
 			"shard %d granted key %q to %s at timestamp %d, ahead of the writer %s, which no earlier slow holder blocked",

@@ -1,6 +1,8 @@
 package lockreplay
 
 import (
+	"cmp"
+
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/verify/findings"
@@ -21,8 +23,10 @@ func (p *shardPartition) checkReclaim(table *lockTable, e *event) {
 	case table.earlyGrants == nil:
 	case e.Time > table.opened.Time+maxReclaimDelay:
 		table.earlyGrants = nil
-	case !e.isReclaim():
-		table.earlyGrants[e.rowHash] = max(mode, e.mode)
+	case !e.isReclaim() && e.mode == model.Shared:
+		table.earlyGrants[e.rowHash] = cmp.Or(mode, e.mode)
+	case !e.isReclaim(): // A new increment was tested without the reclaimed ones.
+		table.earlyGrants[e.rowHash] = model.Exclusive
 	case mode != 0 && isConflict(mode, e.mode):
 		p.findings.AddAt(e.Timestamp, findings.NewViolation(report.P6, []model.TxnID{e.txn},
 			"%s reclaimed key %q on shard %d at timestamp %d, after a conflicting grant", e.txn, e.key, e.shard, e.Timestamp))

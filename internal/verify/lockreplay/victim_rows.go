@@ -58,7 +58,7 @@ func (p *shardPartition) clearVictim(entry *txnEntry, e *event) {
 
 // checkVictimRow passes the first conflicting grant of a victim's row to the graph stage, which checks P7.
 func (p *shardPartition) checkVictimRow(table *lockTable, e *event) {
-	for _, heldMode := range []model.Mode{model.Shared, model.Exclusive} {
+	for _, heldMode := range []model.Mode{model.Shared, model.Exclusive, model.Increment} {
 		row := victimRow{e.rowHash, heldMode}
 		if !isConflict(heldMode, e.mode) || len(p.victimRows[row]) == 0 {
 			continue

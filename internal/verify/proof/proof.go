@@ -130,7 +130,7 @@ func (c *checker) checkEdge(index int) {
 	wait, grant, pin := &edge.Wait, &edge.Grant, &edge.Pin
 	holder := c.edges[number%len(c.edges)].Wait.Txn
 	c.require(grant.Txn == holder && grant.Key == wait.Key, "edge %d: the next member, %s, did not hold key %q", number, holder, wait.Key)
-	c.require(wait.Mode == model.Exclusive || grant.Mode == model.Exclusive, "edge %d: the wait and the grant do not conflict", number)
+	c.require(wait.Mode == model.Exclusive || grant.Mode != wait.Mode, "edge %d: the wait and the grant do not conflict", number)
 	c.require(getWaitID(pin) == getWaitID(wait) && pin.Holder == holder && pin.Attempt == c.abort.Attempt,
 		"edge %d: the pin is for another wait, holder or attempt", number)
 	c.require(max(wait.Since, grant.Since) < pin.Timestamp && pin.Timestamp < c.abort.Timestamp,

@@ -12,6 +12,7 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/verify/clocks"
 	"github.com/edgechase/edgechase/internal/verify/findings"
+	"github.com/edgechase/edgechase/internal/verify/history"
 	"github.com/edgechase/edgechase/internal/verify/parallel"
 	"github.com/edgechase/edgechase/internal/verify/report"
 	"github.com/edgechase/edgechase/internal/verify/steady"
@@ -26,6 +27,7 @@ const (
 	// accessPossibleWrite belongs to a commit whose outcome neither the client nor the logs know.
 	accessPossibleWrite
 	accessSnapshotRead
+	accessIncrement
 )
 
 func getReadKind(mode model.Mode) accessKind {
@@ -52,8 +54,10 @@ type access struct {
 	// host timed the access. Its times are exact among those of that host, and otherwise within clockError.
 	host       *clocks.HostClock
 	clockError int64
-	// operand is set only if the histories have an unordered commit.
+	// operand is set only if the histories have an unordered commit or an increment.
 	operand addOperand
+	// increment is set for accessIncrement.
+	increment *history.Increment
 }
 
 const absentValueHash = 0
@@ -68,6 +72,7 @@ func hashValue(value model.Value) uint64 {
 // rowState is one key in the serial execution.
 type rowState struct {
 	valueHash uint64
+	operand   addOperand
 	// source wrote the value, or was the first to read it.
 	source model.TxnID
 	// lastReadTime and lastExclusiveTime are commit calls of transactions that locked the key.
@@ -94,6 +99,8 @@ type keyPartition struct {
 	// possibleWrites holds, by key hash, the writes with unknown outcome since the last committed access.
 	possibleWrites            map[uint64][]access
 	writtenCount, unreadCount int64
+	// uncheckedIncrementCount counts the increments of rows whose value is unknown.
+	uncheckedIncrementCount int64
 }
 
 type accessOrder struct {
@@ -164,6 +171,8 @@ func (p *keyPartition) applyAccess(a *access) {
 		// Only a transaction's last write of a key can become visible.
 		earlier := slices.DeleteFunc(p.possibleWrites[a.keyHash], func(other access) bool { return other.txn == a.txn })
 		p.possibleWrites[a.keyHash] = slices.Concat(earlier, []access{*a})
+	case accessIncrement:
+		p.applyIncrement(row, a)
 	case accessWrite:
 		p.closeGap(row, a, false)
 		p.trackWrite(row, a)
@@ -195,7 +204,7 @@ func (p *keyPartition) countWrite(row *rowState) {
 func (p *keyPartition) applyWrite(row *rowState, write *access) {
 	p.clearPossibleWrites(row, write.keyHash)
 	p.countWrite(row)
-	row.valueHash = write.valueHash
+	row.valueHash, row.operand = write.valueHash, write.operand
 	row.source = write.txn
 	row.isKnown = true
 }
@@ -215,7 +224,7 @@ func (p *keyPartition) applyRead(row *rowState, read *access) {
 	}
 	p.clearPossibleWrites(row, read.keyHash)
 	if !row.isKnown || !isCurrent {
-		row.valueHash = read.valueHash
+		row.valueHash, row.operand = read.valueHash, read.operand
 		row.source = read.txn
 		row.isKnown = true
 	}
@@ -274,14 +283,21 @@ func (r *historyReplay) observeCommit(txn model.TxnID, readTime int64, current o
 
 // reportWrongRead passes the reader, previous and the key to format.
 func (p *keyPartition) reportWrongRead(previous model.TxnID, read access, format string) {
-	f := findings.NewViolation(report.P5, []model.TxnID{read.txn, previous}, format, read.txn, previous, read.key)
+	p.reportUnlessWrittenOutside(findings.NewViolation(report.P5, []model.TxnID{read.txn, previous}, format, read.txn, previous, read.key), previous, read)
+}
+
+// reportUnlessWrittenOutside adds f, as unverified if a transaction outside the histories may have changed the row between previous and read.
+func (p *keyPartition) reportUnlessWrittenOutside(f *findings.Finding, previous model.TxnID, read access) {
 	f.Key = read.key
 	f.Review = func(f *findings.Finding, e *findings.Evidence) {
 		isGrantOfKey := func(r findings.NodeRecord) bool {
 			return r.Type == eventlog.Grant && r.Key == read.key && !r.Carried && !r.IsReclaim()
 		}
 		for _, timestamp := range e.ExclusiveGrants[read.key] {
-			if !e.HasRecord(previous, func(r findings.NodeRecord) bool { return isGrantOfKey(r) && r.Timestamp > timestamp }) &&
+			// Any increment since the last read changes the sum, and previous is only the last of them.
+			isAfterPrevious := p.replay.options.Survey.Clients.HasIncrements ||
+				!e.HasRecord(previous, func(r findings.NodeRecord) bool { return isGrantOfKey(r) && r.Timestamp > timestamp })
+			if isAfterPrevious &&
 				!e.HasRecord(read.txn, func(r findings.NodeRecord) bool { return isGrantOfKey(r) && r.Timestamp < timestamp }) {
 				f.Severity = findings.SeverityUnverified
 				f.Message += "; a transaction outside the histories locked the key in between"

@@ -53,10 +53,11 @@ type historyReplay struct {
 	// hasClockEstimates means that times from all histories are comparable.
 	hasClockEstimates bool
 	// Each pass replays its share of the keys. The first also checks the outcomes.
-	passIndex, passCount uint64
-	unreadKeyCount       int64
-	snapshotCount        atomic.Int64
-	outcomeCounts        [model.OutcomeCount + 1]int64
+	passIndex, passCount    uint64
+	unreadKeyCount          int64
+	uncheckedIncrementCount int64
+	snapshotCount           atomic.Int64
+	outcomeCounts           [model.OutcomeCount + 1]int64
 }
 
 type scheduledChunk struct {
@@ -100,6 +101,9 @@ func ReplayHistories(ctx context.Context, options Options) error {
 	if r.unreadKeyCount > 0 {
 		r.options.Findings.Add(findings.NewUnverified(report.P5, nil, "the last committed write of %d keys was never read back", r.unreadKeyCount))
 	}
+	if r.uncheckedIncrementCount > 0 {
+		r.options.Findings.Add(findings.NewUnverified(report.P5, nil, "%d increments changed rows whose earlier value no history has", r.uncheckedIncrementCount))
+	}
 	return nil
 }
 
@@ -130,6 +134,7 @@ func (r *historyReplay) runPass(ctx context.Context) error {
 	for _, partition := range r.partitions {
 		partition.closeFinalGaps()
 		r.unreadKeyCount += partition.unreadCount
+		r.uncheckedIncrementCount += partition.uncheckedIncrementCount
 		r.options.Report.KeysReadBack += partition.writtenCount - partition.unreadCount
 	}
 	return err
@@ -191,18 +196,20 @@ func (r *historyReplay) appendAccesses(output *[parallel.PartitionCount][]access
 		commitTime = snapshot.endTime
 	}
 	position, endTime := r.order.getPosition(attempt, commitTime), commitTime+(attempt.EndTime-attempt.FinishTime)*steady.Microsecond
+	var increment *history.Increment
 	appendAccess := func(kind accessKind, key string, value model.Value, replyTime int64) {
 		keyHash := xxhash.Sum64String(key)
 		if !r.isInPass(keyHash) {
 			return
 		}
 		var operand addOperand
-		if len(r.unorderedCommits) > 0 {
+		if len(r.unorderedCommits) > 0 || r.options.Survey.Clients.HasIncrements {
 			operand = parseOperand(value)
 		}
 		run := &output[keyHash%parallel.PartitionCount]
 		*run = append(*run, access{
 			position, attempt.LockPoint, commitTime, replyTime, endTime, keyHash, hashValue(value), attempt.Txn, key, kind, snapshot, clock, clockError, operand,
+			increment,
 		})
 	}
 	for _, read := range attempt.Reads {
@@ -220,6 +227,12 @@ func (r *historyReplay) appendAccesses(output *[parallel.PartitionCount][]access
 	}
 	for _, write := range attempt.Writes {
 		appendAccess(writeKind, write.Key, write.Value, endTime)
+	}
+	if attempt.Outcome == model.OutcomeCommitted { // With a lock point, the outcome of a pipelined call is known.
+		for _, step := range attempt.Increments {
+			increment = &step
+			appendAccess(accessIncrement, step.Key, model.Value{}, endTime)
+		}
 	}
 }
 

@@ -19,6 +19,10 @@ type recentVersion struct {
 	writer            model.TxnID
 	// isCertain is false for a commit with an unknown outcome. isAnyValue marks a value that nobody has read.
 	isCertain, isAnyValue bool
+	// isIncrement means that the commit has added delta, which resulted in operand.
+	isIncrement bool
+	delta       int64
+	operand     addOperand
 }
 
 // snapshotState collects what the reads of one snapshot reveal about the commits that overlap its begin.
@@ -59,17 +63,26 @@ func (p *keyPartition) trackWrite(row *rowState, write *access) {
 	}
 	versions := p.getVersions(row, write.keyHash)
 	horizon := write.commitTime - clients.MaxSnapshotBeginDuration - 2*p.replay.getClockError() - (p.replay.order.maxLead - p.replay.order.minLead)
+	if gap := p.gaps[write.keyHash]; gap != nil && len(gap.snapshotReads) > 0 { // An increment does not end their wait.
+		horizon = 0
+	}
 	for index := 1; index < len(versions) && versions[index].endTime < horizon; index++ {
 		if versions[index].isCertain {
 			versions, index = versions[index:], 0
 		}
 	}
-	if versions[len(versions)-1].writer == write.txn && len(versions) > 1 { // Only a transaction's last write of a key can become visible.
-		versions = versions[:len(versions)-1]
+	written := recentVersion{
+		callTime: write.commitTime, endTime: write.replyTime, valueHash: write.valueHash, writer: write.txn, isCertain: write.kind != accessPossibleWrite,
+		operand: write.operand,
 	}
-	p.recentVersions[write.keyHash] = append(versions, recentVersion{
-		callTime: write.commitTime, endTime: write.replyTime, valueHash: write.valueHash, writer: write.txn, isCertain: write.kind == accessWrite,
-	})
+	if write.kind == accessIncrement {
+		written.isIncrement, written.delta = true, write.increment.Delta
+		written.isAnyValue = !row.isKnown || row.hasPossibleWrites || p.gaps[write.keyHash] != nil && p.gaps[write.keyHash].shift.writeCount > 0
+	}
+	if last := versions[len(versions)-1]; last.writer == write.txn && len(versions) > 1 { // Only a transaction's last write of a key can become visible.
+		versions, written.isIncrement, written.delta = versions[:len(versions)-1], written.isIncrement && last.isIncrement, written.delta+last.delta
+	}
+	p.recentVersions[write.keyHash] = append(versions, written)
 }
 
 // trackVersion adds the result of unordered writes. It must precede the change of row.
@@ -83,12 +96,16 @@ func (p *keyPartition) getVersions(row *rowState, keyHash uint64) []recentVersio
 	if versions := p.recentVersions[keyHash]; versions != nil {
 		return versions
 	}
-	return []recentVersion{{valueHash: row.valueHash, isAnyValue: !row.isKnown}}
+	return []recentVersion{{valueHash: row.valueHash, operand: row.operand, isAnyValue: !row.isKnown}}
 }
 
 // checkSnapshotRead runs after all commits that were called before the snapshot's begin returned.
 func (p *keyPartition) checkSnapshotRead(row *rowState, read *access) {
 	snapshot, versions := read.snapshot, p.getVersions(row, read.keyHash)
+	if slices.ContainsFunc(versions, func(v recentVersion) bool { return v.isIncrement }) {
+		p.checkIncrementedSnapshotRead(versions, read)
+		return
+	}
 	if laterIndex := slices.IndexFunc(versions, func(v recentVersion) bool { return v.callTime > snapshot.endTime }); laterIndex > 0 {
 		versions = versions[:laterIndex]
 	}

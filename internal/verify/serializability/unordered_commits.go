@@ -53,6 +53,9 @@ type keyGap struct {
 	startTime   int64
 	// operand is the value that previousTxn left.
 	operand addOperand
+	// hasIncrements means that ordered increments lie in the gap, which do not end it. operand includes their deltas.
+	hasIncrements bool
+	shift         shiftRange
 	// futureWrites, in the order of their calls, become activeWrites when a gap reaches their call.
 	futureWrites, activeWrites []*unorderedWrite
 	// snapshotReads wait for the end of the gap, which reveals the written value.
@@ -89,11 +92,16 @@ func (r *historyReplay) assignUnorderedWrites() {
 	}
 }
 
-// findCandidates returns the writes that can lie in the gap if it ends at endTime.
-func (g *keyGap) findCandidates(endTime int64) []*unorderedWrite {
+func (g *keyGap) activateWrites(endTime int64) {
 	for ; len(g.futureWrites) > 0 && g.futureWrites[0].commit.call.Start <= endTime; g.futureWrites = g.futureWrites[1:] {
 		g.activeWrites = append(g.activeWrites, g.futureWrites[0])
 	}
+}
+
+// findCandidates returns the writes that can lie in the gap if it ends at endTime.
+func (g *keyGap) findCandidates(endTime int64) []*unorderedWrite {
+	g.activateWrites(endTime)
+	g.shift = shiftRange{}
 	g.activeWrites = slices.DeleteFunc(g.activeWrites, func(w *unorderedWrite) bool { return w.provingRead != nil || w.commit.call.End < g.startTime })
 	if index := slices.IndexFunc(g.activeWrites, func(w *unorderedWrite) bool { return w.commit.call.Start > endTime }); index >= 0 {
 		return g.activeWrites[:index]
@@ -108,7 +116,7 @@ func (p *keyPartition) closeGap(row *rowState, next *access, needsWrite bool) (i
 	if gap == nil {
 		return false
 	}
-	defer func() { gap.operand = next.operand }()
+	defer func() { gap.operand, gap.hasIncrements = next.operand, false }()
 	if gap.previousTxn == next.txn && next.txn != (model.TxnID{}) {
 		return false
 	}
@@ -125,16 +133,20 @@ func (p *keyPartition) closeGap(row *rowState, next *access, needsWrite bool) (i
 	mayHaveChanged := !row.isKnown || next.kind == accessWrite || row.valueHash != next.valueHash || row.hasPossibleWrites || len(candidates) > 1
 	if len(candidates) > 0 && mayHaveChanged {
 		possible := candidates
-		if row.isKnown && next.kind != accessWrite && !row.hasPossibleWrites {
+		// A put without a reply can lie anywhere among the increments.
+		hasPutAmongIncrements := gap.hasIncrements && slices.ContainsFunc(candidates, func(w *unorderedWrite) bool { return !w.isAdd })
+		if row.isKnown && next.kind != accessWrite && !row.hasPossibleWrites && !hasPutAmongIncrements {
 			possible = p.checkGapValue(gap, candidates, row, next)
 		}
 		for _, write := range possible {
 			write.earliestTime = min(write.earliestTime, gap.startTime)
 		}
 		first := candidates[0].commit
-		written := recentVersion{callTime: first.call.Start, endTime: next.endTime, valueHash: next.valueHash, isAnyValue: true}
+		written := recentVersion{callTime: first.call.Start, endTime: next.endTime, valueHash: next.valueHash, operand: next.operand, isAnyValue: true}
 		if isExplained && len(candidates) == 1 {
 			candidates[0].provingRead = new(*next)
+		}
+		if isExplained && len(candidates) == 1 && !gap.hasIncrements {
 			written.writer, written.endTime, written.isCertain, written.isAnyValue = first.txn, min(first.call.End, next.endTime), true, false
 		}
 		p.trackVersion(row, next.keyHash, written)

@@ -29,6 +29,7 @@ type historySurvey struct {
 	unacknowledged map[model.TxnID]*atomic.Bool
 	// sampledKeys holds the key hashes that are multiples of keySampleStride.
 	sampledKeys        map[uint64]bool
+	HasIncrements      bool
 	HasPipelinedCommit bool
 	UnorderedCommits   []UnorderedCommit
 	// SnapshotKeys holds the hashes of the keys that snapshots read.

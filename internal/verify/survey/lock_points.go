@@ -3,6 +3,7 @@ package survey
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -34,13 +35,14 @@ func GetLockPoint(attempt *history.Attempt) int64 {
 
 // lockPointSummary is what a replay in the order of lock points needs to know of one chunk.
 type lockPointSummary struct {
-	hasPipelinedCommit bool
-	minLead, maxLead   int64
-	unorderedCommits   []UnorderedCommit
+	hasPipelinedCommit, hasIncrements bool
+	minLead, maxLead                  int64
+	unorderedCommits                  []UnorderedCommit
 }
 
 func (l *lockPointSummary) addCommit(attempt *history.Attempt) {
 	l.hasPipelinedCommit = l.hasPipelinedCommit || attempt.IsPipelined
+	l.hasIncrements = l.hasIncrements || len(attempt.Increments) > 0
 	call := steady.Interval{Start: attempt.FinishTime * steady.Microsecond, End: attempt.EndTime * steady.Microsecond}
 	lead := GetLockPoint(attempt) - call.Start
 	l.minLead, l.maxLead = min(l.minLead, lead), max(l.maxLead, lead)
@@ -60,6 +62,18 @@ func (l *lockPointSummary) addCommit(attempt *history.Attempt) {
 			}
 			if isUnreadAdd(attempt, write.Key) {
 				addedKeys = append(addedKeys, keys[len(keys)-1])
+			}
+		}
+		for _, increment := range attempt.Increments {
+			key := strings.Clone(increment.Key)
+			earlier, isWritten := lastValues[key]
+			number, _ := strconv.ParseInt(string(earlier.Data), 10, 64)
+			lastValues[key] = model.Value{Data: strconv.AppendInt(nil, number+increment.Delta, 10), Exists: true}
+			if changedKeys = slices.DeleteFunc(changedKeys, func(changed string) bool { return changed == key }); !isWritten {
+				keys, addedKeys = append(keys, key), append(addedKeys, key)
+			}
+			if number+increment.Delta != 0 && slices.Contains(addedKeys, key) {
+				changedKeys = append(changedKeys, key)
 			}
 		}
 		slices.Sort(keys)
@@ -83,6 +97,7 @@ func changesValue(attempt *history.Attempt, write model.Write) bool {
 // mergeLockPoints needs s.mutex.
 func (s *historySurvey) mergeLockPoints(file *source.HistoryFile, summary *lockPointSummary) {
 	s.HasPipelinedCommit = s.HasPipelinedCommit || summary.hasPipelinedCommit
+	s.HasIncrements = s.HasIncrements || summary.hasIncrements
 	file.MinLockPointLead, file.MaxLockPointLead = min(file.MinLockPointLead, summary.minLead), max(file.MaxLockPointLead, summary.maxLead)
 	for _, commit := range summary.unorderedCommits {
 		commit.File = file

@@ -11,7 +11,7 @@ const (
 	Commit Kind = 3
 	// Prepare (PrepareBody) replicates locks and writes.
 	Prepare Kind = 4
-	// CommitPrepared and AbortPrepared end a prepared transaction.
+	// CommitPrepared and AbortPrepared end a prepared transaction. The former has a SumsBody if that holds an increment lock.
 	CommitPrepared Kind = 5
 	AbortPrepared  Kind = 6
 	// ForgetDecision says that every participant has applied a commit.
@@ -58,6 +58,12 @@ func (b *PrepareBody) Code(c *codec.Codec) {
 	codeOwner(c, &b.Owner)
 }
 
+// SumsBody is the body of CommitPrepared. Sums replaces the increments among the prepared writes.
+type SumsBody struct{ Sums []Write }
+
+// Code implements codec.Value.
+func (b *SumsBody) Code(c *codec.Codec) { codec.ReusedSlice(c, &b.Sums, codec.Struct) }
+
 // LastCommitBody is the body of SetLastCommit.
 type LastCommitBody struct{ CommitNumber uint64 }
 
@@ -68,13 +74,19 @@ func (b *LastCommitBody) Code(c *codec.Codec) { codeIntegerBody(c, &b.CommitNumb
 type Write struct {
 	Key   []byte
 	Value model.Value
+	// IsIncrement means that the transaction adds Delta. Value is the sum, except in a PrepareBody, where it is absent.
+	IsIncrement bool
+	Delta       int64
 }
 
 // Code implements codec.Value.
 func (w *Write) Code(c *codec.Codec) {
 	codec.Bytes(c, &w.Key)
-	w.Value.Code(c)
+	model.CodeWrite(c, &w.Value, &w.IsIncrement, &w.Delta)
 }
+
+// HasValue is false for a prepared increment.
+func (w *Write) HasValue() bool { return !w.IsIncrement || w.Value.Exists }
 
 // Grant is one held lock.
 type Grant struct {
@@ -82,6 +94,9 @@ type Grant struct {
 	Since  model.Timestamp
 	Number uint32
 	Mode   model.Mode
+	// IsReserved and Change are valid only for model.Increment. IsReserved means that Change is pending.
+	IsReserved bool
+	Change     model.BoundedDelta
 }
 
 // Code implements codec.Value.
@@ -89,5 +104,8 @@ func (g *Grant) Code(c *codec.Codec) {
 	codec.Bytes(c, &g.Key)
 	codec.Fixed64(c, &g.Since)
 	codec.Int(c, &g.Number)
-	codec.Int(c, &g.Mode)
+	if codec.Int(c, &g.Mode); g.Mode == model.Increment {
+		codec.Bool(c, &g.IsReserved)
+		g.Change.Code(c)
+	}
 }

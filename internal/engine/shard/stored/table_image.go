@@ -169,6 +169,8 @@ type Wait struct {
 	HeldShards []model.ShardID
 	Key        []byte
 	Since      model.Timestamp
+	// Change is set for model.Increment.
+	Change model.BoundedDelta
 }
 
 // Code implements codec.Value.
@@ -186,6 +188,9 @@ func (w *Wait) Code(c *codec.Codec) {
 	codeReserved(c, 1)
 	codec.Bytes(c, &w.Key)
 	codec.Fixed64(c, &w.Since)
+	if w.Mode == model.Increment {
+		w.Change.Code(c)
+	}
 }
 
 // codeReserved codes bytes of the format that always have the given values.

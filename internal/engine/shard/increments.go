@@ -1,0 +1,185 @@
+package shard
+
+import (
+	"slices"
+	"strconv"
+	"unsafe"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/escrow"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// incrementKeeper tests each grant in model.Increment mode before its reply.
+//
+// The lock table grants by mode alone, because the test may need the disk. A grant that does not fit is returned, with the later
+// ones of its request. The coordinator then asks for the exclusive mode, as an ordinary request that upgrades nothing, so
+// calls in one order still cannot deadlock. See journal/increments.md.
+type incrementKeeper struct {
+	env      *environment
+	locks    *lockTable
+	accounts *escrow.Table
+	replier  *lockReplier
+	victims  *victimKeeper
+
+	// stagedReads wait until no row of theirs has a staged write, whose loss would leave an account with a wrong value.
+	stagedReads []*grantRead
+	// refusedReads have a grant to return. The test can run inside the lock table, which must not change then.
+	refusedReads []*grantRead
+}
+
+// addReservation gives a new request in model.Increment mode its change.
+func addReservation(request *lockRequest, change model.BoundedDelta) {
+	request.Reservation, request.Txn.State.hasIncrements = escrow.NewReservation(change), true
+}
+
+// getChange returns zero unless request is in model.Increment mode.
+func getChange(request *lockRequest) model.BoundedDelta {
+	if request.Reservation == nil {
+		return model.BoundedDelta{}
+	}
+	return request.Reservation.Change
+}
+
+// findIncrementGrant returns nil unless txn holds key in model.Increment mode.
+func findIncrementGrant(locks *lockTable, txn *transaction, key string) *lockRequest {
+	if txn.State.hasIncrements {
+		if grant := locks.FindGrant(txn, unsafe.Slice(unsafe.StringData(key), len(key))); grant != nil && grant.Mode == model.Increment {
+			return grant
+		}
+	}
+	return nil
+}
+
+// viewKey converts key without a copy, for a callee that does not retain it.
+func viewKey(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
+
+// needsExclusiveMode reports whether request asks for an increment of a row that txn holds for anything else. An earlier owner has locked it then.
+func (k *incrementKeeper) needsExclusiveMode(txn *transaction, request *wire.LockRequest, index int) bool {
+	if request.GetMode(index) != model.Increment {
+		return false
+	}
+	held := k.locks.FindGrant(txn, request.Keys[index])
+	return held != nil && (held.Mode != model.Increment || held.Reservation.Change != request.Changes[index])
+}
+
+// loadAccount returns the account of grant, whose row must have no staged write. It starts to read the row, unless that has been done.
+func (k *incrementKeeper) loadAccount(grant *lockRequest) *escrow.Account {
+	key := grant.GetKey()
+	account := k.accounts.Attach(grant.Reservation, key)
+	if !account.StartLoad() {
+		return account
+	}
+	if exposed := k.replier.commits.writes[key]; exposed != nil {
+		account.FinishLoad(exposed.value, exposed.commit, nil)
+	} else if value, isCached := k.replier.rows.ReadCached(key); isCached {
+		account.FinishLoad(value, 0, nil)
+	} else {
+		k.replier.rows.Read(key, func(value model.Value, err error) { account.FinishLoad(value, 0, err) })
+	}
+	return account
+}
+
+// reserveKeys reports whether the last request of txn can be answered with keys now. Otherwise it repeats the reply later.
+func (k *incrementKeeper) reserveKeys(txn *transaction, keys [][]byte) (isReady bool) {
+	if txn.State.request.isReturning {
+		return false
+	}
+	var loading *escrow.Account
+	for index, key := range keys {
+		grant := findIncrementGrant(k.locks, txn, viewKey(key))
+		if grant == nil || grant.Reservation.IsReserved() || txn.State.isReleased() {
+			continue
+		}
+		if k.replier.stager.findWriter(grant.GetKey()) != nil {
+			k.stagedReads = append(k.stagedReads, newGrantRead(txn, keys))
+			return false
+		}
+		switch account := k.loadAccount(grant); {
+		case loading != nil: // The later rows are read meanwhile.
+		case account.IsLoading():
+			loading = account
+		case !grant.Reservation.TryReserve():
+			txn.State.request.grantedCount, txn.State.request.isReturning = uint16(index), true
+			k.refusedReads = append(k.refusedReads, newGrantRead(txn, keys))
+			k.env.stats.RefusedIncrements++
+			k.env.markDirty()
+			return false
+		case !k.replier.commits.isApplied(account.GetBaseCommit()):
+			txn.State.dependency = max(txn.State.dependency, account.GetBaseCommit())
+		}
+	}
+	if loading != nil {
+		read := newGrantRead(txn, keys)
+		loading.RunWhenLoaded(func() { k.repeatReply(read) })
+	}
+	return loading == nil
+}
+
+// repeatReply does nothing if the request of read has ended.
+func (k *incrementKeeper) repeatReply(read *grantRead) {
+	if !k.replier.isReadPending(read) {
+		return
+	}
+	keys := make([][]byte, min(len(read.keys), int(read.txn.State.request.grantedCount)))
+	for index := range keys {
+		keys[index] = []byte(read.keys[index])
+	}
+	k.replier.sendGrant(read.txn, keys)
+}
+
+// resumeStagedReads must follow each proposal or loss of a staged commit.
+func (k *incrementKeeper) resumeStagedReads() {
+	reads := k.stagedReads
+	k.stagedReads = nil
+	for _, read := range reads {
+		k.repeatReply(read)
+	}
+}
+
+// returnRefusedGrants runs in each flush.
+func (k *incrementKeeper) returnRefusedGrants() {
+	reads := k.refusedReads
+	k.refusedReads = nil
+	for _, read := range reads {
+		k.victims.waits.detector.RunWhenUnpinned(read.txn.ID, func() { k.returnGrants(read) })
+	}
+}
+
+// returnGrants ends the locks that the request of read has added beyond its grantedCount, and answers it.
+func (k *incrementKeeper) returnGrants(read *grantRead) {
+	if !k.replier.isReadPending(read) {
+		return
+	}
+	txn := read.txn
+	refusedKeys := read.keys[txn.State.request.grantedCount:]
+	if txn.State.isLiveIn(phaseIdle) {
+		k.victims.returnLastGrants(txn, func(grant *lockRequest) bool {
+			isUntested := grant.Mode == model.Increment && !grant.Reservation.IsReserved() // An earlier owner may have asked for it.
+			return (grant.Number == read.request || isUntested) && slices.Contains(refusedKeys, grant.GetKey())
+		})
+	}
+	txn.State.request.isReturning = false
+	k.repeatReply(read)
+}
+
+// readLoggedSum returns the value of key after its unapplied increments, if it has any, and makes reader depend on their commits.
+func (k *incrementKeeper) readLoggedSum(reader *transaction, key string) (value model.Value, exists bool) {
+	sum, commit, exists := k.accounts.FindLoggedValue(key)
+	if !exists || seededbug.IsActive(seededbug.HiddenDelta) {
+		return model.Value{}, false
+	}
+	if !k.replier.commits.isApplied(commit) {
+		reader.State.dependency = max(reader.State.dependency, commit)
+	}
+	return model.Value{Data: strconv.AppendInt(nil, sum, 10), Exists: true}, true
+}
+
+// findProvisionalCommit returns the last unapplied commit that readLoggedSum needs for key, or 0.
+func (k *incrementKeeper) findProvisionalCommit(key string) uint64 {
+	if _, commit, _ := k.accounts.FindLoggedValue(key); !k.replier.commits.isApplied(commit) {
+		return commit
+	}
+	return 0
+}
