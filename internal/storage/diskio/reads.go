@@ -49,12 +49,12 @@ func (s *Scheduler) runRead(file io.ReaderAt, data []byte, offset int64) (int, e
 
 // runBulkRead keeps scans and reads of large rows from queueing in front of the log and of small reads.
 // They do not take turns with background work, because a client may wait for them, and many hit the page cache.
-func (s *Scheduler) runBulkRead(file io.ReaderAt, data []byte, offset int64) (count int, err error) {
+func (s *Scheduler) runBulkRead(file *readOnlyFile, data []byte, offset int64) (count int, err error) {
 	for count < len(data) && err == nil {
-		pieceBytes := s.startBulkRead(len(data) - count)
+		pieceBytes := s.startBulkRead(len(data)-count, file.isBulk)
 		start := time.Now()
 		var pieceCount int
-		pieceCount, err = s.runRead(file, data[count:count+pieceBytes], offset+int64(count))
+		pieceCount, err = s.runRead(file.File, data[count:count+pieceBytes], offset+int64(count))
 		count += pieceCount
 		duration := time.Since(start)
 		s.mutex.Lock()
@@ -66,7 +66,12 @@ func (s *Scheduler) runBulkRead(file io.ReaderAt, data []byte, offset int64) (co
 }
 
 // startBulkRead admits its callers in order, so that small reads cannot starve a large one.
-func (s *Scheduler) startBulkRead(byteCount int) int {
+// All files with BulkReads share one position in that queue, so the many reads of a scan do not delay that of a large row.
+func (s *Scheduler) startBulkRead(byteCount int, isBulkFile bool) int {
+	if isBulkFile {
+		s.bulkFileSlot <- struct{}{}
+		defer func() { <-s.bulkFileSlot }()
+	}
 	s.bulkReadSlot <- struct{}{}
 	defer func() { <-s.bulkReadSlot }()
 	s.mutex.Lock()
@@ -90,7 +95,7 @@ func (f *readOnlyFile) ReadAt(data []byte, offset int64) (int, error) {
 	case f.fileSystem.readAhead.copyBytes(f, data, offset):
 		return len(data), nil
 	case f.isBulk || len(data) > diskshare.MinPieceBytes:
-		return scheduler.runBulkRead(f.File, data, offset)
+		return scheduler.runBulkRead(f, data, offset)
 	default:
 		scheduler.smallReadCount.Add(1)
 		defer scheduler.smallReadCount.Add(-1)
@@ -102,7 +107,7 @@ func (f *readOnlyFile) ReadAt(data []byte, offset int64) (int, error) {
 // It returns no error, because the read of the affected bytes will.
 func (f *readOnlyFile) Prefetch(offset, length int64) error {
 	data := f.fileSystem.readAhead.allocateBuffer(f, offset, int(length))
-	count, _ := f.fileSystem.scheduler.runBulkRead(f.File, data, offset)
+	count, _ := f.fileSystem.scheduler.runBulkRead(f, data, offset)
 	f.fileSystem.readAhead.addBuffer(readAheadBuffer{file: f, offset: offset, data: data[:count]})
 	return nil
 }

@@ -111,6 +111,20 @@ func TestSmallReadsThatSaturateTheDiskLeaveBulkReadsAShare(t *testing.T) {
 	})
 }
 
+func TestLargeRowDoesNotWaitForTheQueueOfAScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := NewScheduler(Caps{IOPS: 3000, ReadLatency: time.Millisecond})
+		var scan sync.WaitGroup
+		scan.Go(func() { runReaders(t, openStoredFile(t, scheduler, BulkReads), 128, BlockBytes, time.Second) })
+		time.Sleep(time.Second / 2)
+		file, start := openStoredFile(t, scheduler), time.Now()
+		_, err := file.ReadAt(make([]byte, 100<<10), 0)
+		require.NoError(t, err)
+		require.Less(t, time.Since(start), 10*time.Millisecond)
+		scan.Wait()
+	})
+}
+
 func TestPrefetchedBytesNeedNoFurtherRead(t *testing.T) {
 	t.Parallel()
 	const prefetchedBytes = 8 * BlockBytes

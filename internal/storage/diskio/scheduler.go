@@ -15,9 +15,9 @@ type Scheduler struct {
 	origin   time.Time
 	// pieceSlot is full while a piece is in flight. Unlike a mutex, a channel serves its waiters in order.
 	pieceSlot chan struct{}
-	// bulkReadSlot is full while a bulk read waits for bulkReadEnded.
-	bulkReadSlot  chan struct{}
-	bulkReadEnded sync.Cond
+	// bulkReadSlot is full while a bulk read waits for bulkReadEnded, and bulkFileSlot while one of a file with BulkReads waits for either.
+	bulkReadSlot, bulkFileSlot chan struct{}
+	bulkReadEnded              sync.Cond
 	// smallReadCount is the number of other reads in progress.
 	smallReadCount atomic.Int64
 	// probeEnd is closed at the end of the probe in progress, and nil without one.
@@ -33,7 +33,10 @@ type Scheduler struct {
 
 // NewScheduler returns the scheduler of an idle disk. caps is empty except in tests and measurements.
 func NewScheduler(caps Caps) *Scheduler {
-	created := &Scheduler{throttle: newThrottle(caps), origin: time.Now(), pieceSlot: make(chan struct{}, 1), bulkReadSlot: make(chan struct{}, 1)}
+	created := &Scheduler{
+		throttle: newThrottle(caps), origin: time.Now(), pieceSlot: make(chan struct{}, 1),
+		bulkReadSlot: make(chan struct{}, 1), bulkFileSlot: make(chan struct{}, 1),
+	}
 	created.bulkReadEnded.L = &created.mutex
 	return created
 }

@@ -191,11 +191,11 @@ func TestMissesOfOneLoopAreInFlightTogether(t *testing.T) {
 		}
 		rows.RunUntil(func() bool { return pendingCount == 0 })
 	}
-	arrivals.Add(maxReadsPerLoop)
+	arrivals.Add(computeMaxParallelReads())
 	isBlocking.Store(true)
-	readRows(maxReadsPerLoop)
+	readRows(computeMaxParallelReads())
 	isBlocking.Store(false)
-	readRows(3 * maxReadsPerLoop)
+	readRows(3 * computeMaxParallelReads())
 }
 
 // A scan that merges several shards reads the first page of a shard again and again, until it reaches that shard's keys.

@@ -11,8 +11,9 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
-// maxReadsPerLoop fills the queue of a disk. Each read in progress blocks a thread.
-const maxReadsPerLoop = 128
+// computeMaxParallelReads returns the limit for each loop, and for all scans together. It fills the
+// queue of a disk, unless descriptors are scarce. Each read in progress blocks a thread, and may open a file.
+func computeMaxParallelReads() int { return min(max(computeMaxOpenTables()/16, 8), 128) }
 
 // diskRead is a read that missed the cache.
 type diskRead struct {
@@ -27,7 +28,7 @@ type diskRead struct {
 // readQueue has the reads of one loop. Only submitted may be used off that loop.
 type readQueue struct {
 	submitted chan *diskRead
-	// waiting has the reads beyond maxReadsPerLoop.
+	// waiting has the reads beyond the capacity of submitted.
 	waiting                     []*diskRead
 	submittedCount, readerCount int
 }
@@ -35,7 +36,7 @@ type readQueue struct {
 // submitRead starts read at once, on a new goroutine if all are busy.
 func (h *handle) submitRead(read *diskRead) {
 	queue := &h.reads
-	if queue.submittedCount == maxReadsPerLoop {
+	if queue.submittedCount == cap(queue.submitted) {
 		queue.waiting = append(queue.waiting, read)
 		return
 	}

@@ -124,7 +124,7 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 		minSweptRows:           minSweptRows,
 		chainCompactionTimeout: chainCompactionTimeout,
 		scrubPositionInterval:  scrubPositionInterval,
-		readPool:               valuefile.NewReadPool(),
+		readPool:               valuefile.NewReadPool(computeMaxParallelReads()),
 		scanSlots:              make(chan struct{}, maxParallelScans),
 		closed:                 ctx.Done(),
 		cancel:                 cancel,
@@ -212,7 +212,7 @@ type handle struct {
 // NewHandle returns a handle for one event loop. post must run its arguments
 // on that loop in order, and be safe to call from any goroutine.
 func (s *Store) NewHandle(post func(func())) storage.Store {
-	created := &handle{store: s, post: post, replicas: map[model.ShardID]*replica{}, reads: readQueue{submitted: make(chan *diskRead, maxReadsPerLoop)}}
+	created := &handle{store: s, post: post, replicas: map[model.ShardID]*replica{}, reads: readQueue{submitted: make(chan *diskRead, computeMaxParallelReads())}}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.handles = append(s.handles, created)

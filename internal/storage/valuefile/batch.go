@@ -15,8 +15,6 @@ const (
 	// maxGapBytes of unneeded blocks cost less than another operation.
 	maxGapBytes = 16 << 10
 
-	// maxParallelReads bounds the buffers and descriptors of all batches. The disk's scheduler decides how many reads are in flight.
-	maxParallelReads = 128
 	// maxParallelDecodings keeps batches from occupying the cores of the event loops.
 	maxParallelDecodings = 2
 
@@ -33,8 +31,8 @@ type ReadPool struct {
 	readers                  sync.Pool
 }
 
-// NewReadPool returns an idle pool.
-func NewReadPool() *ReadPool {
+// NewReadPool returns an idle pool. maxParallelReads bounds its buffers and descriptors; the disk's scheduler decides how many are in flight.
+func NewReadPool(maxParallelReads int) *ReadPool {
 	return &ReadPool{
 		readSlots: make(chan struct{}, maxParallelReads), decodingSlots: make(chan struct{}, maxParallelDecodings),
 		readers: sync.Pool{New: func() any { return new(Reader) }},
@@ -95,7 +93,7 @@ func (b *Batch) AddValue(key []byte, pointer Pointer) (index int) {
 // Start begins the reads.
 func (b *Batch) Start() {
 	b.planExtents()
-	for range min(len(b.extents), maxParallelReads) {
+	for range min(len(b.extents), cap(b.pool.readSlots)) {
 		b.workers.Go(b.readExtents)
 	}
 }

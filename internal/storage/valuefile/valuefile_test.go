@@ -54,7 +54,7 @@ func TestValuesOfAllSizesRoundTrip(t *testing.T) {
 		content, info, pointers := writeFile(t, codec, values...)
 		require.NoError(t, VerifyFile(bytes.NewReader(append(content, "torn end"...)), info))
 		reader := openReader(content)
-		batch := NewBatch(NewReadPool(), reader.OpenFile)
+		batch := NewBatch(NewReadPool(4), reader.OpenFile)
 		for index := range slices.Backward(values) {
 			pointer, _ := ParsePointer(pointers[index])
 			batch.AddValue(fmt.Append(nil, index), pointer)
@@ -86,7 +86,7 @@ func TestDamagedBlockFailsOnlyItsValuesOfABatch(t *testing.T) {
 	value := bytes.Repeat([]byte("v"), maxBlockBytes/2)
 	content, _, pointers := writeFile(t, compression.None, value, value, value, value)
 	content[len(content)/4+100] ^= 1
-	batch := NewBatch(NewReadPool(), openReader(content[:len(content)*5/8]).OpenFile)
+	batch := NewBatch(NewReadPool(4), openReader(content[:len(content)*5/8]).OpenFile)
 	defer batch.Close()
 	for index, stored := range pointers {
 		pointer, _ := ParsePointer(stored)
