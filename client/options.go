@@ -50,6 +50,7 @@ type Options struct {
 }
 
 // LoadOptions returns the addresses, ID, client certificate and timeouts of the cluster.yaml at path.
+// A machine with only a reader certificate gets a client that can only read snapshots.
 func LoadOptions(path string) (Options, error) {
 	_, options, err := loadConfig(path)
 	return options, err
@@ -60,7 +61,7 @@ func loadConfig(path string) (*config.Cluster, Options, error) {
 	if err != nil {
 		return nil, Options{}, err
 	}
-	tlsConfig, err := pki.LoadClientTLS(cluster, pki.RoleClient)
+	tlsConfig, err := pki.LoadClientTLSOr(cluster, pki.RoleClient, pki.RoleReader)
 	if err != nil {
 		return nil, Options{}, err
 	}

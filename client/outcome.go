@@ -7,6 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -52,7 +55,10 @@ func (c *Client) pollOutcome(ctx context.Context, txnID, firstWriteKey string, i
 		if attempt == 1 && failed != nil {
 			target = cmp.Or(routes.chooseResumeStream(failed), target)
 		}
-		response := c.requestOutcome(ctx, target, request, time.Duration(attempt)*lookupTimeoutStep)
+		response, err := c.requestOutcome(ctx, target, request, time.Duration(attempt)*lookupTimeoutStep)
+		if status.Code(err) == codes.PermissionDenied {
+			return false, fmt.Errorf("%w: %s", ErrInvalidArgument, status.Convert(err).Message())
+		}
 		isCommitted, isKnown := failover.InterpretLookup(request, response)
 		if isCommitted || isKnown && !c.histories.mayBeFromOtherHistory(response.GetClusterHistory(), txnID) {
 			return isCommitted, nil
@@ -63,18 +69,18 @@ func (c *Client) pollOutcome(ctx context.Context, txnID, firstWriteKey string, i
 	}
 }
 
-// requestOutcome returns nil after any failure, or if stream is nil.
-func (c *Client) requestOutcome(ctx context.Context, stream *stream, request *pb.GetOutcomeRequest, timeout time.Duration) *pb.GetOutcomeResponse {
+// requestOutcome returns no response after any failure, or if stream is nil.
+func (c *Client) requestOutcome(ctx context.Context, stream *stream, request *pb.GetOutcomeRequest, timeout time.Duration) (*pb.GetOutcomeResponse, error) {
 	if stream == nil {
-		return nil
+		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := stream.connection.service.GetOutcome(ctx, request)
 	if err != nil || c.pool.identity.checkID(response.ClusterId) != nil {
-		return nil
+		return nil, err
 	}
-	return response
+	return response, nil
 }
 
 // resolveCommit returns the result of a commit whose reply was lost on the stream failed.

@@ -3,11 +3,10 @@ package client
 import (
 	"crypto/tls"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
-
-	"time"
 
 	"github.com/edgechase/edgechase/internal/base/pki"
 )

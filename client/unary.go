@@ -96,7 +96,7 @@ func convertStatus(result *status.Status) (isTransient bool, err error) {
 		return false, nil
 	case codes.NotFound:
 		cause = ErrSnapshotExpired
-	case codes.InvalidArgument, codes.Unimplemented:
+	case codes.InvalidArgument, codes.Unimplemented, codes.PermissionDenied:
 		cause = ErrInvalidArgument
 	case codes.FailedPrecondition:
 		cause = errShardRefused

@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"time"
 
@@ -23,6 +25,17 @@ func LoadPeerTLS(cluster *config.Cluster, node model.NodeID) (*tls.Config, error
 // dials any node, or nil for plaintext.
 func LoadClientTLS(cluster *config.Cluster, role Role) (*tls.Config, error) {
 	return loadTLS(cluster.CertificateDirectory, string(role), RoleNode)
+}
+
+// LoadClientTLSOr is LoadClientTLS for role or, on a machine that has only its files, for readOnlyRole.
+func LoadClientTLSOr(cluster *config.Cluster, role, readOnlyRole Role) (*tls.Config, error) {
+	loaded, err := LoadClientTLS(cluster, role)
+	if errors.Is(err, fs.ErrNotExist) {
+		if readOnly, readOnlyErr := LoadClientTLS(cluster, readOnlyRole); !errors.Is(readOnlyErr, fs.ErrNotExist) {
+			return readOnly, readOnlyErr
+		}
+	}
+	return loaded, err
 }
 
 func loadTLS(directory, name string, allowed ...Role) (*tls.Config, error) {

@@ -96,7 +96,7 @@ func TestKeysArePrivateAndNeverOverwritten(t *testing.T) {
 	cluster := newTestCluster(t)
 	keyPaths, err := filepath.Glob(filepath.Join(cluster.CertificateDirectory, "*.key"))
 	require.NoError(t, err)
-	assert.Len(t, keyPaths, 6)
+	assert.Len(t, keyPaths, 7)
 	for _, path := range append(keyPaths, cluster.CertificateDirectory) {
 		info, err := os.Stat(path)
 		require.NoError(t, err)

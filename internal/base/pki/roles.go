@@ -26,10 +26,12 @@ const (
 	RoleOperator Role = "operator"
 	// RoleMonitor may only read the admin port.
 	RoleMonitor Role = "monitor"
+	// RoleReader may only read snapshots.
+	RoleReader Role = "reader"
 )
 
 // UserRoles are the roles that cannot authenticate a server.
-var UserRoles = []Role{RoleClient, RoleOperator, RoleMonitor}
+var UserRoles = []Role{RoleClient, RoleOperator, RoleMonitor, RoleReader}
 
 const (
 	// DirectoryName is the conventional name of the certificate directory, next to cluster.yaml.
@@ -77,6 +79,11 @@ func GetPeerNodeID(state tls.ConnectionState) (model.NodeID, error) {
 		return 0, fmt.Errorf("node certificate has common name %q; expected node<ID>", name)
 	}
 	return node, nil
+}
+
+// HasRole reports whether the other end has presented a certificate of role, even one that has expired since.
+func HasRole(state tls.ConnectionState, role Role) bool {
+	return len(state.PeerCertificates) > 0 && slices.Contains(state.PeerCertificates[0].Subject.OrganizationalUnit, string(role))
 }
 
 // RequireRole returns an error unless the other end's certificate is unexpired and has an allowed role.

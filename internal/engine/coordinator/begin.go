@@ -77,6 +77,9 @@ func (s *Session) beginTxn(input *Input, call *pb.Call) {
 // announcement of that drain, so a client that reconnects would otherwise prolong it without end.
 func (s *Session) RefuseNewTxns() { s.refusesNewTxns = true }
 
+// SetReadOnly makes the session refuse every transaction, and ignore every call about those of others.
+func (s *Session) SetReadOnly() { s.isReadOnly = true }
+
 // refuseBegin answers a first call that opens no transaction. OPERATION_RESUME has no reply, so the next call gets end.
 func (s *Session) refuseBegin(call *pb.Call, end ending) {
 	if isRepeatedCommit(call) {
@@ -96,6 +99,8 @@ func (s *Session) checkBegin(input *Input, call *pb.Call) ending {
 	switch end := input.reserved.takeSequence(call.GetTxnSequence()); {
 	case end.outcome != model.OutcomeOpen:
 		return end
+	case s.isReadOnly:
+		return makeInvalid(`a certificate of role "reader" may only read snapshots, and can neither lock nor write`)
 	case !call.GetBegin():
 		return makeInvalid("handle %d has no open transaction, and begin is not set", call.GetHandle())
 	case len(call.GetLabel()) > model.MaxLabelBytes:

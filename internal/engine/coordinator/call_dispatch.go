@@ -28,7 +28,7 @@ func (s *Session) handleCall(input *Input, call *pb.Call) {
 		txn.client.isOutcomePresumed = true // The end of txn says nothing about the resumed transaction.
 	}
 	switch {
-	case call.GetOperation() == pb.Operation_OPERATION_CANCEL && call.GetResume() != nil:
+	case call.GetOperation() == pb.Operation_OPERATION_CANCEL && call.GetResume() != nil && !s.isReadOnly:
 		c.resumes.announceAbandonment(call)
 	case call.GetOperation() == pb.Operation_OPERATION_SUSPEND:
 		if txn != nil {

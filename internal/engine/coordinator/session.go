@@ -19,6 +19,7 @@ type Session struct {
 	send        func(*pb.Reply)
 	txns        flatmap.Map[uint64, *transaction] // by handle
 	isClosed    bool
+	isReadOnly  bool
 	// refusesNewTxns does not apply to resumes.
 	refusesNewTxns bool
 	reads          deferredReads

@@ -27,7 +27,7 @@ type issueCertificateFlags struct {
 func newIssueCertificateCommand() *cobra.Command {
 	var options issueCertificateFlags
 	command := &cobra.Command{
-		Use:   "issue-certificate --config FILE (--node ID | --role client|operator|monitor)",
+		Use:   "issue-certificate --config FILE (--node ID | --role client|operator|monitor|reader)",
 		Short: "Issue one more certificate with the cluster's ca.key",
 		Long:  "Writes a new certificate and key, prints their paths, and never overwrites a file.",
 		Args:  cobra.NoArgs,
@@ -45,7 +45,7 @@ func newIssueCertificateCommand() *cobra.Command {
 	flags := command.Flags()
 	registerConfigFlag(command, &options.configPath)
 	flags.Uint32Var(&options.nodeID, "node", 0, "issue a certificate for this node, which cluster.yaml must list")
-	flags.StringVar(&options.role, "role", "", `issue a "client", "operator" or read-only "monitor" certificate`)
+	flags.StringVar(&options.role, "role", "", `issue a "client" or "operator" certificate, or a read-only one: "monitor" for the admin port, "reader" for snapshots`)
 	flags.StringVar(&options.commonName, "name", "", "common name of a --role certificate (default: the role)")
 	flags.StringVar(&options.outputDirectory, "output-dir", "",
 		"directory for the new files (default: the certificate directory)")
@@ -72,7 +72,7 @@ func (f *issueCertificateFlags) issueCertificate() ([]string, error) {
 			return nil, usageError{fmt.Errorf("--node: %s does not list node %d; add it first", f.configPath, f.nodeID)}
 		}
 		return authority.IssueNodeCertificate(node)
-	case pki.RoleClient, pki.RoleOperator, pki.RoleMonitor:
+	case pki.RoleClient, pki.RoleOperator, pki.RoleMonitor, pki.RoleReader:
 		return authority.IssueUserCertificate(role, cmp.Or(f.commonName, f.role))
 	default:
 		return nil, usageError{fmt.Errorf("--role is %q; expected one of %q, or --node ID", role, pki.UserRoles)}

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -40,12 +39,7 @@ type Client struct {
 // NewClient returns a client that authenticates with the cluster's operator certificate, if it uses TLS.
 // A machine that has only the monitor certificate gets a read-only client.
 func NewClient(cluster *config.Cluster) (*Client, error) {
-	clientTLS, err := pki.LoadClientTLS(cluster, pki.RoleOperator)
-	if errors.Is(err, fs.ErrNotExist) {
-		if monitorTLS, monitorErr := pki.LoadClientTLS(cluster, pki.RoleMonitor); !errors.Is(monitorErr, fs.ErrNotExist) {
-			clientTLS, err = monitorTLS, monitorErr
-		}
-	}
+	clientTLS, err := pki.LoadClientTLSOr(cluster, pki.RoleOperator, pki.RoleMonitor)
 	if err != nil {
 		return nil, err
 	}

@@ -106,7 +106,7 @@ func NewServer(options Options) *Server {
 	}
 	server.lifetime, server.cancel = context.WithCancel(context.Background())
 	credits := newReadCredits()
-	serverOptions := append(makeServerOptions(options.SessionTimeout), grpc.ChainUnaryInterceptor(credits.interceptCall))
+	serverOptions := append(makeServerOptions(options.SessionTimeout), grpc.ChainUnaryInterceptor(restrictReaders, credits.interceptCall))
 	if options.TLS != nil {
 		server.credentials.TransportCredentials = credentials.NewTLS(options.TLS)
 		serverOptions = append(serverOptions, grpc.Creds(server.credentials))

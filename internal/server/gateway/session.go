@@ -54,6 +54,9 @@ func openSession(stream grpc.ServerStream, service *storeService, loopIndex int)
 	s.loop.Post(func() {
 		s.transactions = s.loop.Coordinator().OpenSession(s.queueReply)
 		s.transactions.SendNoticesWith(s.queueNotice)
+		if isReader(s.ctx) {
+			s.transactions.SetReadOnly()
+		}
 		s.transactions.PaceRepliesBy(s.outbox.getBacklogBytes)
 		s.transactions.DeferReadsWhile(s.checkCongestion)
 		s.transactions.NotifyOnIsolation(s.answerPing)

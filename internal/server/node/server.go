@@ -208,7 +208,7 @@ func (s *server) stopLoops() {
 
 func (s *server) createGateway() error {
 	cluster := s.options.Cluster
-	serverTLS := pki.AllowRoles(s.peerTLS, pki.RoleClient, pki.RoleOperator)
+	serverTLS := pki.AllowRoles(s.peerTLS, pki.RoleClient, pki.RoleOperator, pki.RoleReader)
 	options := gateway.Options{
 		ClusterID: cluster.ClusterID, ShardCount: cluster.ShardCount, GetCluster: s.GetCluster, GetClusterHistory: s.history.GetCluster,
 		TLS: serverTLS, SessionTimeout: cluster.Timers.Session, Logger: s.options.Logger, IsTxnInHistory: s.history.ContainsTxn,

@@ -1,0 +1,52 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/operator/localcluster/clustertest"
+)
+
+func TestReaderReadsSnapshotsAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 3)
+	machine := t.TempDir()
+	copied, configPath := *f.Config, filepath.Join(machine, config.FileName)
+	copied.CertificateDirectory = filepath.Join(machine, "certificates")
+	require.NoError(t, copied.Save(configPath))
+	f.requireCommand(t, 0, "reader.key", "cluster", "issue-certificate", "--role", "reader", "--output-dir", copied.CertificateDirectory)
+	require.NoError(t, os.Symlink(filepath.Join(f.Config.CertificateDirectory, "ca.crt"), filepath.Join(copied.CertificateDirectory, "ca.crt")))
+	reader, err := client.ConnectConfig(t.Context(), configPath)
+	require.NoError(t, err)
+	defer reader.Close()
+
+	backupDirectory := filepath.Join(machine, "backup")
+	require.Zero(t, clustertest.RunCommand(t, "backup", "--config", configPath, "--output-dir", backupDirectory).ExitStatus)
+	restore := clustertest.RunCommand(t, "restore", "--config", configPath, "--input-dir", backupDirectory)
+	require.Equal(t, 2, restore.ExitStatus)
+	require.Contains(t, restore.Stderr, "may only read snapshots")
+
+	writer := beginWriter(t, f.store, "written", "{0}row")
+	for range 100 { // more than a stream's admission credits
+		_, err = reader.RunSteps(t.Context(), client.TxnOptions{}, client.Delete("{0}other"))
+		require.ErrorIs(t, err, client.ErrInvalidArgument)
+		_, err = reader.Begin(client.TxnOptions{}).Get(t.Context(), "{0}other")
+		require.ErrorContains(t, err, "may only read snapshots")
+	}
+	_, err = reader.LookUpOutcome(t.Context(), writer.ID(), "{0}row")
+	require.ErrorContains(t, err, "may only read snapshots")
+	require.NoError(t, writer.Commit(t.Context()))
+
+	snapshot, err := reader.BeginSnapshot(t.Context(), client.SnapshotOptions{})
+	require.NoError(t, err)
+	defer snapshot.Close()
+	row, err := snapshot.Get(t.Context(), "{0}row")
+	require.NoError(t, err)
+	require.Equal(t, "written", string(row.Value))
+	require.NotZero(t, clustertest.RunCommand(t, "status", "--config", configPath).ExitStatus)
+}
