@@ -1,6 +1,7 @@
 /*
  * The increment mode on one row, whose minimum is 0. Each transaction withdraws 1, deposits 1 or reads. One that does not
- * fit returns its lock and asks for the exclusive mode. This shard is its primary, or prepares and learns of the decision.
+ * fit returns its lock and asks for the exclusive mode, which may be downgraded.
+ * This shard is its primary, or prepares and learns of the decision.
  * When all have ended, the committed ones are executed in the order of their order points, and compared with what they
  * read, with the stored row and with a snapshot.
  */
@@ -36,7 +37,7 @@
 
 /* The transactions, as their coordinators know them. dependency is the writer of a value that was not applied. */
 short delta[TXNS], seen[TXNS];
-byte mode[TXNS], phase[TXNS], dependency[TXNS] = NOBODY;
+byte refused, mode[TXNS], phase[TXNS], dependency[TXNS] = NOBODY;
 byte serial_order[TXNS], ordered_count;
 
 /* The leader. logged_value follows the proposals. A reservation is pending until its command is applied. */
@@ -212,6 +213,12 @@ inline check_history() {
 #define REPEAT_REQUEST(txn) skip
 #endif
 
+#ifdef BUG_DOWNGRADE_WITHOUT_DEPENDENCY
+#define INCLUDE_PROPOSED_WRITER skip
+#else
+#define INCLUDE_PROPOSED_WRITER base_writer = last_writer
+#endif
+
 #define HAS_LOST_READ(txn) (dependency[txn] != NOBODY && phase[dependency[txn] % TXNS] == ABORTED)
 #define MAY_FINISH(txn) (held[txn] != 0 && !AWAITS_STAGED(txn) && !HAS_LOST_READ(txn))
 
@@ -230,8 +237,16 @@ inline check_history() {
 		:: FITS(txn) -> \
 			REQUIRE(P7, delta[txn] > 0 || base_value - FENCED_WITHDRAWAL(0) - FENCED_WITHDRAWAL(1) - FENCED_WITHDRAWAL(2) >= 1); \
 			INSERT(reserved, txn); dependency[txn] = base_writer; phase[txn] = GRANTED \
-		:: else -> REACH(increment_refused); held[txn] = 0; mode[txn] = EXCLUSIVE \
+		:: else -> REACH(increment_refused); held[txn] = 0; mode[txn] = EXCLUSIVE; INSERT(refused, txn) \
 		fi) \
+	/* A refused increment finds the row free, and is downgraded. Others that fit may join it. */ \
+	:: ACTION(phase[txn] == ASKING && CONTAINS(refused, txn) && held[0] + held[1] + held[2] == 0 && staged_txn == NOBODY, \
+		REACH(increment_downgraded); base_value = logged_value; reserved = 0; INCLUDE_PROPOSED_WRITER; phase[txn] = GRANTED; \
+		if \
+		:: base_value + delta[txn] >= 0 -> mode[txn] = INCREMENT; INSERT(reserved, txn); dependency[txn] = base_writer \
+		:: else -> mode[txn] = SHARED; seen[txn] = logged_value; dependency[txn] = last_writer; delta[txn] = 0 \
+		fi; \
+		held[txn] = mode[txn]; granted_mode = (granted_mode == 0 || granted_mode == mode[txn] -> mode[txn] : EXCLUSIVE)) \
 	:: ACTION(phase[txn] == GRANTED, phase[txn] = ORDERED; serial_order[ordered_count] = txn; ordered_count++) \
 	:: ACTION((phase[txn] == GRANTED || phase[txn] == ORDERED || phase[txn] == STAGED || phase[txn] == PREPARED), abort(txn)) \
 	:: ACTION(phase[txn] == ORDERED && MAY_FINISH(txn) && delta[txn] == 0 && (dependency[txn] == NOBODY || phase[dependency[txn] % TXNS] == COMMITTED), \

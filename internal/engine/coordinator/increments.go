@@ -28,9 +28,9 @@ func (r *stepRow) addIncrement(step *pb.Step) model.Mode {
 	return model.Increment
 }
 
-// getChange returns zero unless key, which belongs to the pending call, has model.Increment mode.
+// getChange returns zero unless key, which belongs to the pending call, has model.Increment mode or mayDowngrade.
 func (c *pipelinedCall) getChange(key callKey) model.BoundedDelta {
-	if key.mode != model.Increment {
+	if key.mode != model.Increment && !key.mayDowngrade {
 		return model.BoundedDelta{}
 	}
 	return c.program.rows[key.callerIndex].change
@@ -48,9 +48,19 @@ func requireExclusiveMode(txn *transaction, index int32) {
 func (d *lockDriver) handleRefusedIncrement(txn *transaction, reply *wire.LockReply) {
 	txn.detection.EndWait(reply.Floor)
 	requireExclusiveMode(txn, txn.call.grantedCount)
+	txn.call.keys[txn.call.grantedCount].mayDowngrade = true
 	txn.call.markRefused()
 	txn.requests.countGrant(1)
 	d.continueCall(txn, txn.call.values)
+}
+
+// applyDowngrade precedes the use of a grant. With model.Shared, the steps of the row run like ADD, and fail.
+func applyDowngrade(txn *transaction, mode model.Mode) {
+	key := &txn.call.keys[txn.call.grantedCount]
+	if key.mayDowngrade && mode != 0 {
+		key.mode, key.isUnread, txn.pipeline.program.rows[key.callerIndex].mode = mode, mode == model.Increment, mode
+	}
+	key.mayDowngrade = false
 }
 
 // markRefused ends a request that has left the transaction on its shard, possibly without a lock. The release must reach that shard.

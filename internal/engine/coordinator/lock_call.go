@@ -89,6 +89,8 @@ type callKey struct {
 	isLogged bool
 	// isUnread means that the call overwrites the row, and needs no value.
 	isUnread bool
+	// mayDowngrade means that the key has model.Exclusive mode because its increment was refused.
+	mayDowngrade bool
 }
 
 func (l *lockCall) getKey(key callKey) []byte { return l.keyBytes[key.start:key.end] }

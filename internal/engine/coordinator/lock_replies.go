@@ -124,6 +124,7 @@ func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 	if len(reply.Values) == 0 || len(reply.Values) > len(remainingKeys) {
 		return
 	}
+	applyDowngrade(txn, reply.DowngradedMode)
 	d.chargeReply(txn, l.shard, l.storeValues(remainingKeys, reply.Values))
 	txn.detection.EndWait(reply.Floor)
 	finishDelegation(txn, reply.StagedAt)

@@ -1,9 +1,9 @@
 package coordinator
 
 import (
-	"time"
-
 	"cmp"
+	"slices"
+	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -195,11 +195,12 @@ func (d *lockDriver) makeRequest(txn *transaction, keys []callKey, epoch uint64)
 	} else {
 		request.PreviousTxns = txn.profile.previousIDs
 	}
+	hasChanges := keys[0].mayDowngrade || slices.ContainsFunc(keys, func(key callKey) bool { return key.mode == model.Increment })
 	for index, key := range keys {
 		if request.Keys = append(request.Keys, txn.call.getKey(key)); key.isUnread {
 			request.UnreadKeys.Add(index)
 		}
-		if txn.pipeline.isPending() && txn.pipeline.program.hasIncrements {
+		if hasChanges {
 			request.Changes = append(request.Changes, txn.pipeline.getChange(key))
 		}
 	}
@@ -211,7 +212,7 @@ func (d *lockDriver) makeRequest(txn *transaction, keys []callKey, epoch uint64)
 func getRequestKeys(keys []callKey) []callKey {
 	count := 1
 	for count < min(len(keys), maxKeysPerRequest) && keys[count].shard == keys[0].shard && keys[count].mode == keys[0].mode &&
-		keys[0].mode != model.Increment {
+		keys[0].mode != model.Increment && !keys[0].mayDowngrade {
 		count++
 	}
 	return keys[:count]

@@ -1,7 +1,7 @@
 // Package escrow keeps the pending increments of one shard's rows, after O'Neil's escrow method.
 //
 // An Account accepts a Reservation only if the bounds of all its pending reservations hold in every order, whichever of them
-// commit. A reservation stays pending until its sum is applied, so no other one relies on a command that a leader change can
+// commit. A reservation stays pending until its sum is applied, so the usual one relies on no command that a leader change can
 // lose. The package only does the arithmetic: its caller holds the locks, reads the rows and writes the log.
 //
 //	NewReservation --> Table.Attach --> TryReserve --> Propose --> Finish
@@ -36,6 +36,8 @@ type Account struct {
 	baseCommit, loggedCommit uint64
 	// lower has the pending withdrawals and minimums. upper has the deposits and maximums, mirrored by a bitwise complement.
 	lower, upper margin
+	// generation counts the calls of IncludeProposedSums.
+	generation uint64
 }
 
 type loadStatus uint8
@@ -53,6 +55,8 @@ type Reservation struct {
 	Change  model.BoundedDelta
 	account *Account
 	phase   reservationPhase
+	// generation is that of the account at the proposal. In a later one, the reservation is not pending.
+	generation uint64
 }
 
 type reservationPhase uint8
@@ -146,6 +150,24 @@ func (a *Account) RunWhenLoaded(callback func()) { a.onLoaded = append(a.onLoade
 // GetBaseCommit returns the commit whose write every reservation has read, or 0.
 func (a *Account) GetBaseCommit() uint64 { return a.baseCommit }
 
+// IncludeProposedSums requires HasValue, and that every pending reservation is proposed. Later ones then rely on those sums.
+func (a *Account) IncludeProposedSums() {
+	a.baseValue, a.baseCommit, a.lower, a.upper, a.generation = a.loggedValue, a.loggedCommit, margin{}, margin{}, a.generation+1
+}
+
+// Allows reports whether change fits the value without the pending reservations. It requires HasValue.
+func (a *Account) Allows(change model.BoundedDelta) bool {
+	return change.Low <= a.baseValue && a.baseValue <= change.High
+}
+
+// TryAdd is Attach and TryReserve, except that it leaves r unattached if that does not fit.
+func (t *Table) TryAdd(r *Reservation, key string) (isReserved bool) {
+	if t.Attach(r, key); !r.TryReserve() {
+		r.detach(phaseRequested)
+	}
+	return r.IsReserved()
+}
+
 // IsReserved reports whether r, which may be nil, is pending and not yet proposed.
 func (r *Reservation) IsReserved() bool { return r != nil && r.phase == phaseReserved }
 
@@ -178,6 +200,7 @@ func (r *Reservation) countPending(sign int) {
 // commit numbers its command, or is 0 if another shard has decided it.
 func (r *Reservation) Propose(commit uint64) (sum int64) {
 	a := r.account
+	r.generation = a.generation
 	r.phase, a.proposedCount, a.loggedCommit = phaseProposed, a.proposedCount+1, max(a.loggedCommit, commit)
 	a.loggedValue = seededbug.SelectValue(seededbug.LostDelta, a.loggedValue, a.baseValue) + r.Change.Delta
 	if commit == 0 && seededbug.IsActive(seededbug.DoubledDelta) {
@@ -188,26 +211,28 @@ func (r *Reservation) Propose(commit uint64) (sum int64) {
 
 // Finish reports that the sum of the proposed r has been applied.
 func (r *Reservation) Finish() {
-	r.account.baseValue += r.Change.Delta
-	r.account.proposedCount--
-	r.end()
+	if r.account.proposedCount--; r.generation == r.account.generation {
+		r.account.baseValue += r.Change.Delta
+		r.countPending(-1)
+	}
+	r.detach(phaseEnded)
 }
 
 // Cancel reports that the lock of r has ended. It does nothing once r is proposed.
 func (r *Reservation) Cancel() {
+	if r.phase == phaseReserved {
+		r.countPending(-1)
+	}
 	if r.phase < phaseProposed {
-		r.end()
+		r.detach(phaseEnded)
 	}
 }
 
-func (r *Reservation) end() {
-	if r.phase != phaseRequested {
-		r.countPending(-1)
-	}
+func (r *Reservation) detach(next reservationPhase) {
 	if a := r.account; a != nil {
 		if a.attachmentCount--; a.attachmentCount == 0 && a.table.accounts.Get(a.key) == a {
 			a.table.accounts.Delete(a.key)
 		}
 	}
-	r.account, r.phase = nil, phaseEnded
+	r.account, r.phase = nil, next
 }

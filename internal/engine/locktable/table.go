@@ -23,6 +23,9 @@ const maxScannedGrants = 4
 
 // Table is the locks of one shard. T is the caller's state for each transaction.
 type Table[T any] struct {
+	// PlanTurn gets the head of a free lock before its grant, if that is an exclusive wait with a Reservation. It may call Downgrade.
+	PlanTurn func(head *Request[T])
+
 	locks flatmap.Map[string, *lock[T]]
 	// changed lists the locks whose first waiter may have become grantable.
 	changed []*lock[T]
@@ -47,7 +50,8 @@ type Request[T any] struct {
 	Since model.Timestamp
 	// Deadline, unless it is 0, is the time of GrantWaiters at which the transaction will be given up.
 	Deadline time.Duration
-	// Reservation is set by the caller for model.Increment. The table cancels it when the grant ends, or is upgraded.
+	// Reservation is set by the caller for model.Increment, and for an exclusive wait that may be downgraded to it.
+	// The table cancels it when the grant ends, or is upgraded.
 	Reservation *escrow.Reservation
 	Number      uint32
 	Mode        model.Mode
@@ -225,7 +229,7 @@ func (t *Table[T]) removeHolder(grant *Request[T]) {
 	l.holders[grant.holderIndex], last.holderIndex = last, grant.holderIndex
 	l.holders[lastIndex] = nil
 	l.holders = l.holders[:lastIndex]
-	grant.cancelReservation()
+	grant.CancelReservation()
 	grant.Txn = nil // A hot lock would otherwise retain its first transaction.
 	t.markChanged(l)
 }
@@ -271,7 +275,7 @@ func (l *lock[T]) grant(request *Request[T]) *Request[T] {
 		held := l.findGrant(txn)
 		assert(held != nil && len(l.holders) == 1, "grant: the upgrading txn is not the only holder")
 		held.Mode, held.Number = request.Mode, request.Number
-		held.cancelReservation()
+		held.CancelReservation()
 		return held
 	}
 	if txn.Grants == nil {
@@ -283,7 +287,8 @@ func (l *lock[T]) grant(request *Request[T]) *Request[T] {
 	return request
 }
 
-func (r *Request[T]) cancelReservation() {
+// CancelReservation accepts a request without one.
+func (r *Request[T]) CancelReservation() {
 	if r.Reservation != nil {
 		r.Reservation.Cancel()
 		r.Reservation = nil

@@ -23,6 +23,7 @@ type claimKeeper struct {
 	digests    *callDigests
 	tokens     *tokenLogger
 	holds      *holdKeeper
+	increments *incrementKeeper
 	findCommit func(txn model.TxnID, done func(model.Outcome))
 	sendReply  func(*wire.Claim, wire.ClaimReply)
 	auditor    *txnAuditor
@@ -284,9 +285,10 @@ func (k *claimKeeper) changeOwner(txn *transaction, claim *wire.Claim) {
 		k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimLockLost})
 	case k.holds.blockingHold != nil:
 		k.holds.blockingHold.onEnded = append(k.holds.blockingHold.onEnded, func() { k.answerClaim(claim) })
-	case mustWithdraw && k.detector.IsPinned(txn.ID):
+	case (mustWithdraw || findUntestedGrant(txn) >= 0) && k.detector.IsPinned(txn.ID):
 		k.detector.RunWhenUnpinned(txn.ID, func() { k.answerClaim(claim) })
 	default:
+		k.increments.returnUntestedGrants(txn)
 		reply := k.describeClaimedTxn(txn)
 		k.txns.removeFromOwner(txn)
 		k.txns.setOwner(txn, claim.Owner)

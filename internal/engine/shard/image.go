@@ -155,10 +155,14 @@ func (t *table) restoreImage(image *stored.TableImage) {
 		for _, saved := range image.Waits {
 			txn := t.txns.find(saved.ID.Txn)
 			txn.State.label = string(saved.Label) // Image version 0 has no other label.
+			var changes []model.BoundedDelta
+			if saved.Mode == model.Increment {
+				changes = append(changes, saved.Change)
+			}
 			t.waits.enqueue(txn, &wire.LockRequest{
 				Wait: saved.ID, Mode: saved.Mode, Priority: saved.Priority, Age: saved.Age, Floor: saved.RankFloor,
 				Timeout: saved.Timeout, HeldShards: saved.HeldShards, Keys: [][]byte{saved.Key}, QueuedAt: saved.Since,
-				Changes: []model.BoundedDelta{saved.Change},
+				Changes: changes,
 			}, locktable.ClassHolder).Since = saved.Since // One class keeps the saved order.
 		}
 	})

@@ -29,7 +29,7 @@ type incrementKeeper struct {
 	refusedReads []*grantRead
 }
 
-// addReservation gives a new request in model.Increment mode its change.
+// addReservation gives a new increment its change.
 func addReservation(request *lockRequest, change model.BoundedDelta) {
 	request.Reservation, request.Txn.State.hasIncrements = escrow.NewReservation(change), true
 }
@@ -106,8 +106,8 @@ func (k *incrementKeeper) reserveKeys(txn *transaction, keys [][]byte) (isReady 
 			k.env.stats.RefusedIncrements++
 			k.env.markDirty()
 			return false
-		case !k.replier.commits.isApplied(account.GetBaseCommit()):
-			txn.State.dependency = max(txn.State.dependency, account.GetBaseCommit())
+		default:
+			k.addBaseDependency(txn, account)
 		}
 	}
 	if loading != nil {
@@ -115,6 +115,13 @@ func (k *incrementKeeper) reserveKeys(txn *transaction, keys [][]byte) (isReady 
 		loading.RunWhenLoaded(func() { k.repeatReply(read) })
 	}
 	return loading == nil
+}
+
+// addBaseDependency counts a reservation of txn as a read of the value that it was tested with.
+func (k *incrementKeeper) addBaseDependency(txn *transaction, account *escrow.Account) {
+	if commit := account.GetBaseCommit(); !k.replier.commits.isApplied(commit) {
+		txn.State.dependency = max(txn.State.dependency, commit)
+	}
 }
 
 // repeatReply does nothing if the request of read has ended.
@@ -156,12 +163,30 @@ func (k *incrementKeeper) returnGrants(read *grantRead) {
 	refusedKeys := read.keys[txn.State.request.grantedCount:]
 	if txn.State.isLiveIn(phaseIdle) {
 		k.victims.returnLastGrants(txn, func(grant *lockRequest) bool {
-			isUntested := grant.Mode == model.Increment && !grant.Reservation.IsReserved() // An earlier owner may have asked for it.
-			return (grant.Number == read.request || isUntested) && slices.Contains(refusedKeys, grant.GetKey())
+			return grant.Number == read.request && slices.Contains(refusedKeys, grant.GetKey())
 		})
 	}
 	txn.State.request.isReturning = false
 	k.repeatReply(read)
+}
+
+// findUntestedGrant returns the index in txn.Grants of the first increment that its unanswered last request has not reserved, or -1.
+func findUntestedGrant(txn *transaction) int {
+	if !txn.State.hasIncrements || !txn.State.isLiveIn(phaseIdle) {
+		return -1
+	}
+	return slices.IndexFunc(txn.Grants, func(grant *lockRequest) bool {
+		return grant.Number == txn.State.request.number && grant.Mode == model.Increment && !grant.Reservation.IsReserved()
+	})
+}
+
+// returnUntestedGrants precedes a change of the owner of the unpinned txn. The new one would list this
+// shard as held, and if a later return left no lock here, a fence request would take the locks for lost (P9).
+func (k *incrementKeeper) returnUntestedGrants(txn *transaction) {
+	if keptCount := findUntestedGrant(txn); keptCount >= 0 {
+		k.victims.returnLastGrants(txn, func(*lockRequest) bool { return len(txn.Grants) > keptCount })
+		txn.State.request.grantedCount = 0
+	}
 }
 
 // readLoggedSum returns the value of key after its unapplied increments, if it has any, and makes reader depend on their commits.

@@ -266,6 +266,6 @@ func (r *lockReplier) sendValues(txn *transaction, values []model.Value) {
 	}
 	r.send(txn.State.owner, wire.LockReply{
 		Wait: getLastRequestID(txn), Token: txn.State.token, Floor: request.rankFloor, HasQueue: request.hasQueue, Values: values,
-		Dependency: txn.State.getDependency(), StagedAt: stagedAt,
+		DowngradedMode: getDowngradedMode(txn), Dependency: txn.State.getDependency(), StagedAt: stagedAt,
 	})
 }

@@ -31,6 +31,7 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 	}
 	t.replier.runDelegation = t.runDelegation
 	t.increments = &incrementKeeper{env: env, locks: locks, accounts: content.accounts, replier: t.replier}
+	locks.PlanTurn = t.increments.planTurn
 	t.sums = &sumProposer{increments: t.increments, deliverDeferred: r.deliverDeferred}
 	t.replier.increments, early.sums = t.increments, t.sums
 	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims}
@@ -75,7 +76,7 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 	t.claims = &claimKeeper{
 		env: env, txns: txns, detector: t.detector, waits: t.waits, period: reclaims, restrictor: t.restrictor, sendReply: r.sendClaimReply,
 		votes: t.votes, releaser: t.releaser, refusals: &r.state.refusals, findCommit: r.findCommit, digests: &r.state.callDigests, tokens: tokens,
-		auditor: t.auditor, loadForRequest: r.loadForRequest,
+		auditor: t.auditor, loadForRequest: r.loadForRequest, increments: t.increments,
 	}
 	t.snapshots = &snapshotCutter{
 		env: env, proposer: t.proposer, reclaims: reclaims, restores: t.restores, views: &r.views, flushTable: t.flush, restrictor: t.restrictor,

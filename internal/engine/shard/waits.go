@@ -57,7 +57,7 @@ func (m *waitManager) enqueue(txn *transaction, request *wire.LockRequest, class
 	details := &waitDetails{queuedAt: cmp.Or(request.QueuedAt, now)}
 	txn.State.startWait(details)
 	wait := m.locks.Enqueue(txn, request.Keys[0], request.Mode, request.Wait.Request, class)
-	if wait.Mode == model.Increment {
+	if wait.Mode == model.Increment || request.MayDowngrade() && !wait.IsUpgrade {
 		addReservation(wait, request.Changes[0])
 	}
 	if request.TimeToDeadline > 0 {

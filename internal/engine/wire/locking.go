@@ -94,6 +94,7 @@ type LockRequest struct {
 	// Modes, unless it is empty, has the mode of each key of a try, and replaces Mode.
 	Modes []model.Mode
 	// Changes has an element for each key if any is requested in model.Increment mode. Unless the request is a try, that is its only key.
+	// An exclusive acquire has one after a refused increment. If it waits, the shard may then grant a LockReply.DowngradedMode.
 	Changes []model.BoundedDelta
 	// KeptKeyCount leading keys of a try or a return are not returned. A try upgrades no other key.
 	KeptKeyCount int
@@ -149,6 +150,11 @@ func (m *LockRequest) Code(c *codec.Codec) {
 	codec.ReusedSlice(c, &m.Changes, codec.Struct)
 }
 
+// MayDowngrade reports whether the request follows a refused increment.
+func (m *LockRequest) MayDowngrade() bool {
+	return m.Action == ActionAcquire && m.Mode == model.Exclusive && len(m.Changes) == 1 && len(m.Keys) == 1
+}
+
 // HasIncrements reports whether the request needs Changes.
 func (m *LockRequest) HasIncrements() bool {
 	return m.Mode == model.Increment || slices.Contains(m.Modes, model.Increment)
@@ -167,6 +173,8 @@ type LockReply struct {
 	Floor       deadlock.Rank
 	Values      []model.Value
 	Certificate []byte
+	// DowngradedMode, unless it is 0, is that of the only granted key. For a request that MayDowngrade, it is model.Increment if its change is reserved, and model.Shared if that fails.
+	DowngradedMode model.Mode
 	// HasQueue means that the request was granted from a queue in which others remain.
 	HasQueue bool
 	// Dependency, unless it is 0, numbers the shard's last commit whose write the transaction has read before it was durable.
@@ -192,6 +200,7 @@ func (m *LockReply) Code(c *codec.Codec) {
 	codec.Int(c, &m.Floor)
 	codec.ReusedSlice(c, &m.Values, codec.Struct)
 	codec.Bytes(c, &m.Certificate)
+	codec.Int(c, &m.DowngradedMode)
 	codec.Bool(c, &m.HasQueue)
 	codec.Int(c, &m.Dependency)
 	codec.Int(c, &m.StagedAt)

@@ -205,6 +205,26 @@ func TestRefusedIncrementsDoNotDeadlock(t *testing.T) {
 	})
 }
 
+// Both kinds of refused increments get the row together, although each of them then waits for another one.
+func TestRefusedIncrementsShareTheirTurn(t *testing.T) {
+	for expected, delta := range map[model.Outcome]int64{model.OutcomeCommitted: -4, model.OutcomeConditionFailed: -11} {
+		t.Run(expected.String(), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.commitIncrement(10)
+				pending, blocker := s.holdIncrement(-7, false)
+				first, firstBlocker := s.holdIncrement(delta, false)
+				second := s.beginCall(6, makeIncrementCall(delta))
+				s.runFor(settleTime)
+				pending.cancelCall()
+				s.requireOutcome(expected, second)
+				blocker.commitAfter(0)
+				firstBlocker.commitAfter(0)
+				s.requireOutcome(expected, first)
+			})
+		})
+	}
+}
+
 func TestIncrementsPassAReaderThatASlowIncrementBlocks(t *testing.T) {
 	runScript(t, func(s *script) {
 		slow, blocker := s.holdIncrement(5, true)
@@ -216,6 +236,29 @@ func TestIncrementsPassAReaderThatASlowIncrementBlocks(t *testing.T) {
 		reader.commitAfter(0)
 		s.requireOutcome(model.OutcomeCommitted, slow, reader)
 		require.EqualValues(s.t, 6, parseNumber(reader.Locks[0].Value))
+	})
+}
+
+// The test of the first owner's increment waits for a staged commit, and would refuse it.
+func TestResumeInheritsNoUntestedIncrement(t *testing.T) {
+	runScript(t, func(s *script) {
+		call := makeIncrementCall(-1 << 50)
+		call.keys[0], call.increments[0].Key = "{0}a", "{0}a"
+		writer, reader, prepare := s.stageCommit()
+		withdrawal := s.beginHolding(0, shared, "{4}tariff")
+		withdrawal.addSteps(call)
+		reader.addSteps(step{operation: pb.Operation_OPERATION_ROLLBACK})
+		s.runFor(settleTime)
+		require.Contains(s.t, s.listHeldKeys(withdrawal), "{0}a")
+		requests := s.withholdMessages(5, 1, "LockRequest")
+		withdrawal.resume.previousConnections = []*connection{withdrawal.connection}
+		withdrawal.resumeOn(s.getNode(5))
+		requests.waitForMessages(1)
+		require.NotContains(s.t, s.listHeldKeys(withdrawal), "{0}a")
+		requests.deliverMessages()
+		prepare.deliverMessages()
+		s.requireOutcome(model.OutcomeCommitted, writer)
+		s.requireOutcome(model.OutcomeConditionFailed, withdrawal)
 	})
 }
 
