@@ -62,7 +62,7 @@ func ExpectAbsent(key string) Step { return Step{Kind: StepExpectAbsent, Key: ke
 func Add(key string, delta int64) Step { return Step{Kind: StepAdd, Key: key, Delta: delta} }
 
 // Increment is Add for a row that many transactions change at once. It returns no sum, and does not wait for other increments
-// while its bounds hold whichever of them commit. Otherwise it waits for them like an Add, and fails only if an Add would.
+// while its bounds hold whichever of them commit. Otherwise it waits for them, and fails only if an Add would.
 // It also locks like an Add if the transaction uses the row in any other way.
 func Increment(key string, delta int64) Step {
 	return Step{Kind: StepIncrement, Key: key, Delta: delta}

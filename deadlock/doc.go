@@ -6,7 +6,7 @@
 //
 // # Assumptions
 //
-// Locks are shared or exclusive and are held until the transaction ends. A
+// All holders of a lock have one [Mode], and keep it until their transaction ends. A
 // transaction has at most one pending wait. Safety holds under any loss, delay,
 // duplication or reordering of messages. Detection needs a probe to arrive after the
 // lock request that its coordinator sent before it, and needs [Detector.Repair] and

@@ -9,7 +9,7 @@ import (
 )
 
 // addIncrement joins an INCREMENT step to the earlier steps of the row, and returns the mode that it needs. Steps that can never
-// succeed together need the exclusive mode, in which they run like ADD: only that may fail a condition.
+// succeed together need the exclusive mode, in which they run like ADD, and fail.
 func (r *stepRow) addIncrement(step *pb.Step) model.Mode {
 	minimum, maximum := int64(math.MinInt64), int64(math.MaxInt64)
 	if step.Minimum != nil {

@@ -104,6 +104,7 @@ func (w metricWriter) writeFlag(name, help string, isSet bool) {
 
 func (w metricWriter) writeDetectorMetrics(stats *engine.Stats) {
 	w.writeCounter("deadlock_aborts_total", "Deadlock victims decided on this node.", stats.DeadlockAborts)
+	w.writeCounter("refused_increments_total", "Increments that were too near a bound to share their row.", stats.RefusedIncrements)
 	w.writeCounter("out_of_order_grants_total", "Cycles broken without a victim by reordering a queue.", stats.OutOfOrderGrants)
 	w.writeCounter("detector_probes_total", "Probe messages sent.", stats.Probes)
 	w.writeCounter("detector_messages_total", "Detector messages sent, repair and resolution included.", stats.DetectorMessages)
