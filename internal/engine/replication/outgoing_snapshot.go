@@ -49,7 +49,8 @@ func (t *outgoingSnapshot) runTick() {
 		t.idleTicks++
 	}
 	isResendDue := t.idleTicks >= minResendTicks && bits.OnesCount(uint(t.idleTicks)) == 1
-	if t.idleTicks > snapshotTimeoutTicks || t.isReceiverDown() {
+	isMember := t.sender.driver.log.membership.hasMember(t.receiver.node) // Another leader may have removed it.
+	if t.idleTicks > snapshotTimeoutTicks || !isMember || t.isReceiverDown() {
 		t.sender.finish(t)
 	} else if t.phase == snapshotAwaitingReply && isResendDue {
 		t.sendChunk()

@@ -205,3 +205,16 @@ func TestNextLeaderReplacesTheSnapshotOfAFailedSender(t *testing.T) {
 	c.getNode(1).crash()
 	c.waitUntil(8*time.Second, c.areAllShardsServing)
 }
+
+func TestFormerLeaderEndsItsSnapshotToARemovedMember(t *testing.T) {
+	c := newClusterWithSlowCopies(t)
+	c.addNode()
+	require.NoError(t, c.getNode(1).host.ChangeReplicas(0, []model.NodeID{1, 2, 3, 4}))
+	c.runFor(time.Second)
+	c.getNode(1).host.SetDraining(true)
+	c.waitUntil(time.Second, func() bool { return c.areShardsServingWithout(c.getNode(1)) })
+	require.Len(t, c.getNode(1).host.snapshots.outgoing, 1)
+	c.getNode(4).crash()
+	require.NoError(t, c.findServingMachine(0).node.host.ChangeReplicas(0, []model.NodeID{1, 2, 3}))
+	c.waitUntil(time.Second, func() bool { return len(c.getNode(1).host.snapshots.outgoing) == 0 })
+}

@@ -82,6 +82,7 @@ func (s *slot) openReplica(entries []raftpb.Entry) error {
 	}
 	hasRows := err == nil && s.rows.GetDamage() != storage.DamageTotal
 	if !s.isMember() {
+		s.retained.Detach()
 		if err == nil && (metadata != nil || !hasRows || len(entries) > 0 || s.state.refersToEntries()) {
 			s.destroyReplica()
 		}
