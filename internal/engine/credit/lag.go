@@ -48,6 +48,16 @@ func (b *LagBudget) GetLag() time.Duration {
 	return time.Duration(float64(b.getDuration()) * float64(b.getLagBytes()) / float64(b.getSize()))
 }
 
+// GetOverdraft returns the bytes that a backlog may still send beyond the Window. A disk's syncs can be late whatever their size, which
+// shrinks the Window to nothing although only larger batches reduce the lag. This keeps a part of the lag in flight, unless the node has debt.
+func (b *LagBudget) GetOverdraft() int {
+	const divisor = 4
+	if w := b.Window; w.bottleneck != ResourceDisk || w.debt.level > 0 {
+		return 0
+	}
+	return min(b.getLagBytes(), b.getSize())/divisor - b.Window.getUsedBytes()
+}
+
 // IsSilent reports whether the node has stopped acknowledging. One that is merely slow has not.
 func (b *LagBudget) IsSilent() bool {
 	return float64(b.Window.getSilence()) > silenceShare*float64(b.getDuration()) && !b.link.IsTransferringAppend()

@@ -60,6 +60,8 @@ type appendStream struct {
 	// The backlog has the entries after sentIndex through backlogIndex, if backlogBytes is not 0.
 	sentIndex, backlogIndex uint64
 	backlogBytes            int
+	// lacksCatchUpCredit means that only credit has kept the last flush from sending the backlog.
+	lacksCatchUpCredit bool
 	// graceTicks remain until the shard waits for a member that was absent.
 	graceTicks  int
 	isScheduled bool // the stream is in creditPool.backlogged
@@ -219,14 +221,16 @@ func (s *appendStream) sendBacklog() backlogResult {
 		}
 		return backlogNotReady
 	}
-	maxBytes := min(max(s.window.GetFreeBytes(credit.CatchUp), 0), maxCatchUpBytes)
+	lagBytes := s.budget.GetOverdraft()
+	maxBytes := min(max(s.window.GetFreeBytes(credit.CatchUp), lagBytes, 0), maxCatchUpBytes)
 	mayOverdraw := s.isBacklogBlockingShard() && s.window.GetFreeBytes(credit.CatchUp) > -maxOverdraftBytes
 	if mayOverdraw {
 		maxBytes = maxCatchUpBytes
 	}
 	entries := limitEntries(unsent.Entries[:storage.CountEntriesBelow(unsent.Entries, s.backlogIndex+1)], maxBytes)
 	byteCount := sumEntryBytes(entries)
-	if !mayOverdraw && s.findCreditLimit(credit.CatchUp, byteCount).IsReached() {
+	lacksWindow := s.window.FindLimit(credit.CatchUp, byteCount).IsReached() && lagBytes <= 0
+	if !mayOverdraw && (lacksWindow || s.link.FindTransferLimit(credit.CatchUp, byteCount).IsReached()) {
 		return backlogLacksCredit
 	}
 	if s.sendEntries(unsent.Base, entries); mayOverdraw {

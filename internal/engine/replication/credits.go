@@ -56,10 +56,6 @@ func (p *creditPool) finishFlush() {
 		set.cancelReservations()
 	}
 	p.reserving = p.reserving[:0]
-	for _, budget := range p.lagging {
-		budget.BacklogBytes = 0
-	}
-	p.lagging = p.lagging[:0]
 	waitingCount := 0
 	for index := 0; index < len(p.backlogged); index++ {
 		stream := p.backlogged[index]
@@ -73,12 +69,23 @@ func (p *creditPool) finishFlush() {
 		default:
 			stream.isScheduled = false
 		}
-		if result == backlogLacksCredit {
+		stream.lacksCatchUpCredit = result == backlogLacksCredit
+	}
+	p.backlogged = slices.Delete(p.backlogged, waitingCount, len(p.backlogged))
+	p.updateLags()
+}
+
+func (p *creditPool) updateLags() {
+	for _, budget := range p.lagging {
+		budget.BacklogBytes = 0
+	}
+	p.lagging = p.lagging[:0]
+	for _, stream := range p.backlogged {
+		if stream.lacksCatchUpCredit {
 			stream.budget.BacklogBytes += stream.backlogBytes
 			p.lagging = append(p.lagging, stream.budget)
 		}
 	}
-	p.backlogged = slices.Delete(p.backlogged, waitingCount, len(p.backlogged))
 }
 
 // streamSet decides whether a leader has the credit to propose row values.

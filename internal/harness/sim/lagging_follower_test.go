@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -22,8 +23,9 @@ type lagTest struct {
 
 const lagTestRate = 400
 
-func startLagTest(t *testing.T) *lagTest {
-	load := parseLoadCase(t, "--limit disks --row-bytes 8000 --target-rate 600 --nodes 5 --shards 20 --loops 1 --cycle-rate 20 --compaction-percent 0")
+func startLagTest(t *testing.T, arguments ...string) *lagTest {
+	load := parseLoadCase(t, "--limit disks --row-bytes 8000 --target-rate 600 --nodes 5 --shards 20 --loops 1 --cycle-rate 20 --compaction-percent 0 "+
+		strings.Join(arguments, " "))
 	test := &lagTest{loadTraffic: load.newWorld(Options{}).startLoadTraffic(&load)}
 	test.diskBytesPerSecond = test.nodes[0].resources.disk.device.bytesPerSecond
 	test.startArrivals(lagTestRate, test.startFloodTransaction)
@@ -132,4 +134,24 @@ func TestShortStallsOfADiskDelayNoCommit(t *testing.T) {
 	stalled, _ := test.measure(t, 6*time.Second)
 	require.Less(t, stalled.P99, 2*normal.P99)
 	require.Empty(t, test.violations)
+}
+
+// A busy host delays a machine's syncs whatever their size, so a smaller window only lowers its rate.
+func TestErraticSyncsDoNotLimitTheRate(t *testing.T) {
+	t.Parallel()
+	for name, stolenPercents := range map[string][]int{"one node": {0}, "three nodes with steal time": {50, 50, 50}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test := startLagTest(t, "--row-bytes 24000 --disk-kib-s 400000")
+			for index, percent := range stolenPercents {
+				n := test.nodes[index]
+				n.stolenPercent = percent
+				test.startArrivals(200, func() { n.extraDiskLatency = max(test.random.drawDuration(60*time.Millisecond)-5*time.Millisecond, 0) })
+			}
+			test.runFor(3 * time.Second)
+			test.measure(t, 4*time.Second)
+			assert.Greater(t, test.commitRate, 0.9*lagTestRate)
+			require.Empty(t, test.violations)
+		})
+	}
 }
