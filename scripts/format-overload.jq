@@ -24,8 +24,8 @@ $chaos[0].load.server as $server
 | ($server.peak_node_resident_bytes / 1048576 | round) as $memory_mib
 | ($server.peak_raft_log_bytes / 1048576 | round) as $log_mib
 | ([$node_logs | scan("node is no longer slow")] | length) as $return_count
-# The leaders of a slow node are handed over, which the nodes count as elections too.
-| (if $has_slow_node then [$node_logs | scan("election started.*cause=(?:leader_silent|step_down)")] | length else $server.elections end) as $election_count
+# The nodes count the moves of the balancer, and those from a slow node, as elections too.
+| ([$node_logs | scan("election started.*cause=(?:leader_silent|step_down)")] | length) as $election_count
 | compute_recovery_seconds as $recovery_seconds
 # A final read of the flood's rows would disturb the recovery.
 | ($report.unverified | map(select(.message | endswith("never read back") | not)) | length) as $unverified_count

@@ -6,6 +6,11 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
+// GetInitialLeader returns the first of GetInitialReplicas.
+func (c *Cluster) GetInitialLeader(shard model.ShardID) model.NodeID {
+	return model.NodeID(int(shard)%c.InitialNodeCount + 1)
+}
+
 // GetInitialReplicas returns the nodes that host shard when the cluster is created:
 // three, or all if there are fewer. The first campaigns first, and so becomes the leader. Leaders are
 // spread evenly, and so are the followers of each node's shards.
@@ -13,7 +18,7 @@ import (
 // The result is the first membership of the shard's Raft group, so it must never change for an existing cluster.
 func (c *Cluster) GetInitialReplicas(shard model.ShardID) []model.NodeID {
 	nodeCount := c.InitialNodeCount
-	leader, round := model.NodeID(int(shard)%nodeCount+1), int(shard)/nodeCount
+	leader, round := c.GetInitialLeader(shard), int(shard)/nodeCount
 	if zones := groupByZone(c.InitialZones); len(zones) > 1 {
 		return spreadOverZones(zones, leader, round)
 	}

@@ -2,6 +2,7 @@ package balancer
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
@@ -16,9 +17,10 @@ const (
 	roundInterval = 200 * time.Millisecond
 	// A shard's work is its bytes, plus these for each message. They give a leader of 1 KB rows the measured five times the work of a follower.
 	requestWork, raftMessageWork = 2048, 256
-	// A busy share cannot exceed 1, so a loop's mean queue delay adds to it, up to maxQueueLoad. halfLoadDelay adds half of that.
-	maxQueueLoad  = 0.5
-	halfLoadDelay = 10 * time.Millisecond
+	// A busy share says little near 1, because batches grow with the work. So each doubling of the queue delay
+	// from unitQueueDelay on adds queueLoadPerDoubling. It is averaged for longer, because it varies tenfold in an even overload.
+	unitQueueDelay                             = time.Millisecond
+	queueLoadPerDoubling, queueSmoothingWeight = 0.06, 0.2
 	// An accepted shard waits up to a round for a moment without a resolution.
 	handoverPollInterval = 10 * time.Millisecond
 )
@@ -30,7 +32,7 @@ type Replicas interface {
 	// ListLeaderNodes returns the other nodes that lead one of the loop's replicas.
 	ListLeaderNodes() []model.NodeID
 	// HandOver does nothing unless ListLedShards would yield target for shard.
-	HandOver(shard model.ShardID, target model.NodeID)
+	HandOver(shard model.ShardID, target model.NodeID) (isStarted bool)
 }
 
 // Tables are the lock tables of an event loop.
@@ -57,15 +59,18 @@ type rates struct{ requests, bytes, work float64 }
 
 // Agent is the part of the balancer that each event loop runs.
 type Agent struct {
-	options Options
-	planner *planner // nil except on the loop of plannerRoute
-	codec   codec.Codec
+	options   Options
+	planner   *planner // nil except on the loop of plannerRoute
+	codec     codec.Codec
+	moveCount uint64
 
 	// traffic and rates are indexed by shard.
 	traffic []traffic
 	rates   []rates
 	// load and work are the moving averages of the whole loop.
 	load, work float64
+
+	queueLoad float64
 
 	// roundStart and busyTime are the readings at the start of the round. queueDelaySum covers its messageCount messages.
 	roundStart, busyTime, queueDelaySum time.Duration
@@ -85,7 +90,7 @@ func StartAgent(options Options) *Agent {
 
 // ObserveMessage must see each message to a shard or to its Raft group.
 func (a *Agent) ObserveMessage(envelope wire.Envelope) {
-	if int(envelope.Route) >= len(a.traffic) {
+	if int(envelope.Route) >= len(a.traffic) || envelope.Kind == wire.HeartbeatKind {
 		return
 	}
 	counts := &a.traffic[envelope.Route]
@@ -132,16 +137,19 @@ func (a *Agent) updateRates(elapsed time.Duration) {
 
 // measureLoad ends the round.
 func (a *Agent) measureLoad(elapsed time.Duration) float64 {
-	busyTime, delay := a.options.Context.BusyTime, a.queueDelaySum/time.Duration(max(a.messageCount, 1))
-	busyShare := min(float64(busyTime-a.busyTime)/float64(elapsed), 1)
-	a.roundStart, a.busyTime, a.queueDelaySum, a.messageCount = a.options.Context.Now(), busyTime, 0, 0
-	return busyShare + maxQueueLoad*float64(delay)/float64(delay+halfLoadDelay)
+	context, meanDelay := a.options.Context, a.queueDelaySum/time.Duration(max(a.messageCount, 1))
+	busyShare := min(float64(context.BusyTime-a.busyTime)/float64(elapsed), 1)
+	a.queueLoad += queueSmoothingWeight * (queueLoadPerDoubling*math.Log2(1+float64(meanDelay)/float64(unitQueueDelay)) - a.queueLoad)
+	a.roundStart, a.busyTime, a.queueDelaySum, a.messageCount = context.Now(), context.BusyTime, 0, 0
+	return busyShare + a.queueLoad
 }
 
 func (a *Agent) handOver(shard model.ShardID, target model.NodeID, deadline time.Duration) {
 	switch context := a.options.Context; {
 	case a.options.Tables.IsCheapToMove(shard) && !a.options.Tables.IsResolving(shard):
-		a.options.Replicas.HandOver(shard, target)
+		if a.options.Replicas.HandOver(shard, target) {
+			a.moveCount++
+		}
 	case context.Now() < deadline:
 		context.Schedule(handoverPollInterval, func() { a.handOver(shard, target, deadline) })
 	}

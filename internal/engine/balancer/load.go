@@ -1,6 +1,7 @@
 // Package balancer moves shard leaders from loaded event loops to those with spare capacity.
 //
 // A load is the share of a resource's capacity that is in demand: 1 means saturated, and a queue raises it further.
+// Work is a weighted count of the messages that a shard receives per second. It is exact, but knows nothing of a machine's speed.
 //
 //	Agent, per event loop    measures the loop and the work of its shards, and starts the handovers
 //	└ planner, on loop 0     exchanges NodeLoads with the node's Raft peers, and offers them shards
@@ -28,11 +29,15 @@ type NodeLoad struct {
 	Process float64   `json:"process"`
 	Loops   []float64 `json:"loops"`
 
+	// ledWorks has the work of the shards that each loop leads.
+	ledWorks    []float64
 	coreCount   float64
 	stolenShare float64
 	// leaderCount includes the accepted offers whose handover has not finished, and excludes the node's own offers.
 	leaderCount int
 	routePeriod int
+	// wasRelieved means that the node has recently passed a shard on for relief. It then takes shards only for the relief of others.
+	wasRelieved bool
 }
 
 // GetPeak returns the highest of the node's loads.
@@ -42,15 +47,25 @@ func (n *NodeLoad) findLoop(shard model.ShardID) int {
 	return loop.FindLoop(wire.Route(shard), len(n.Loops), n.routePeriod)
 }
 
-// getShardLoad returns the highest load among the resources that the leader of shard uses, after the addition of added.
-func (n *NodeLoad) getShardLoad(shard model.ShardID, added shardCost) float64 {
-	return max(n.Process+added.Process, n.Loops[n.findLoop(shard)]+added.Loop)
+// predictLoad returns the load that the leader of shard meets after the addition of added, and the work that its loop then leads.
+func (n *NodeLoad) predictLoad(shard model.ShardID, added shardCost) (load, work float64) {
+	loopIndex, loopSum := n.findLoop(shard), added.Loop
+	for _, loopLoad := range n.Loops {
+		loopSum += loopLoad
+	}
+	// A process with few cores uses nearly all of their time at any rate. Its loops show whether it waits for them.
+	sharedLoad := (n.Process + added.Process + loopSum/float64(len(n.Loops))) / 2
+	// Much steal time raises a load, because its pauses also delay heartbeats and pins.
+	const maxHarmlessStolenShare = 0.25
+	return max(sharedLoad, n.Loops[loopIndex]+added.Loop) * (1 + max(n.stolenShare-maxHarmlessStolenShare, 0)), n.ledWorks[loopIndex] + added.Work
 }
 
 // addLeaders anticipates the effect of a move, which the measurements show only later. count is 1 or -1.
 func (n *NodeLoad) addLeaders(shard model.ShardID, cost shardCost, count int) {
-	cost, loopIndex := cost.scale(float64(count)), n.findLoop(shard)
-	n.Process, n.Loops[loopIndex] = max(n.Process+cost.Process, 0), max(n.Loops[loopIndex]+cost.Loop, 0)
+	add := func(sum *float64, value float64) { *sum = max(*sum+float64(count)*value, 0) }
+	add(&n.Process, cost.Process)
+	add(&n.Loops[n.findLoop(shard)], cost.Loop)
+	add(&n.ledWorks[n.findLoop(shard)], cost.Work)
 	n.leaderCount += count
 }
 
@@ -58,25 +73,28 @@ func (n *NodeLoad) addLeaders(shard model.ShardID, cost shardCost, count int) {
 func (n *NodeLoad) Code(c *codec.Codec) {
 	codeLoad(c, &n.Process)
 	codec.Slice(c, &n.Loops, codeLoad)
+	codec.Slice(c, &n.ledWorks, codeLoad)
 	codeLoad(c, &n.coreCount)
 	codeLoad(c, &n.stolenShare)
 	codec.Int(c, &n.leaderCount)
 	codec.Int(c, &n.routePeriod)
-	if len(n.Loops) == 0 || n.coreCount <= 0 || n.stolenShare >= 1 {
+	codec.Bool(c, &n.wasRelieved)
+	if len(n.Loops) == 0 || len(n.ledWorks) != len(n.Loops) || n.coreCount <= 0 || n.stolenShare >= 1 {
 		c.Fail()
 	}
 }
 
-// shardCost is the load that leading a shard adds to a process and to an event loop.
-type shardCost struct{ Process, Loop float64 }
-
-func (s shardCost) scale(factor float64) shardCost {
-	return shardCost{s.Process * factor, s.Loop * factor}
+// shardCost is the load that leading a shard adds to a process and to an event loop, and its work.
+type shardCost struct {
+	Process, Loop, Work float64
+	IsBesideHotShard    bool
 }
 
 func (s *shardCost) Code(c *codec.Codec) {
 	codeLoad(c, &s.Process)
 	codeLoad(c, &s.Loop)
+	codeLoad(c, &s.Work)
+	codec.Bool(c, &s.IsBesideHotShard)
 }
 
 // codeLoad uses a fixed point, so that no decoded value is negative, infinite or NaN.

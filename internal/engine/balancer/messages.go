@@ -57,6 +57,7 @@ func (*report) Kind() wire.Kind { return kindReport }
 // offer asks its receiver to lead Shard. A refusal has no reply.
 type offer struct {
 	Shard  model.ShardID
+	Reason reason
 	Cost   shardCost
 	Source NodeLoad
 }
@@ -67,6 +68,9 @@ func (m *offer) Code(c *codec.Codec) {
 	codec.Int(c, &m.Shard)
 	m.Cost.Code(c)
 	m.Source.Code(c)
+	if codec.Int(c, &m.Reason); m.Reason >= reasonLimit {
+		c.Fail()
+	}
 }
 
 // acceptance answers an offer. Its route is the shard, so it reaches the leader's event loop.

@@ -11,13 +11,15 @@ import (
 
 const (
 	// smoothingWeight is that of a round's measurement in a moving average.
-	smoothingWeight = 0.3
+	smoothingWeight = 0.4
 	// A report counts for reportRoundCount rounds, and an offer for offerRoundCount unless its handover ends sooner.
 	reportRoundCount, offerRoundCount = 3, 4
 	// Each move costs a packet on every node. So in a large cluster, only about this many nodes move a leader for reasonCount in one round.
 	maxCountMovingNodes = 20
 	yieldRoundCount     = 5
-	maxStolenShare      = 0.95
+	// relievedRoundCount is the duration of NodeLoad.wasRelieved. Steal time comes in bursts, and each would otherwise move the same shards twice.
+	relievedRoundCount = 50
+	maxStolenShare     = 0.95
 )
 
 type peer struct {
@@ -37,11 +39,11 @@ type planner struct {
 	departures, arrivals map[model.ShardID]int
 	intake               intake
 	persistence          persistence
+	reliefExpiryRound    int
 }
 
 // move is the handover of a shard that has cost on this node.
 type move struct {
-	assessment
 	shard  model.ShardID
 	cost   shardCost
 	target model.NodeID
@@ -51,7 +53,9 @@ func newPlanner(options *Options) *planner {
 	context := options.Context
 	return &planner{
 		options: options, samples: make([]loopSample, context.LoopCount),
-		own:   NodeLoad{Loops: make([]float64, context.LoopCount), coreCount: 1, routePeriod: context.RoutePeriod},
+		own: NodeLoad{
+			Loops: make([]float64, context.LoopCount), ledWorks: make([]float64, context.LoopCount), coreCount: 1, routePeriod: context.RoutePeriod,
+		},
 		peers: map[model.NodeID]*peer{}, departures: map[model.ShardID]int{}, arrivals: map[model.ShardID]int{},
 	}
 }
@@ -63,6 +67,10 @@ func addToAverage(average *float64, sample float64) {
 func (p *planner) addLoopSample(loopIndex int, sample *loopSample) {
 	p.samples[loopIndex] = *sample
 	addToAverage(&p.own.Loops[loopIndex], sample.Load)
+	p.own.ledWorks[loopIndex] = 0
+	for _, led := range sample.Shards {
+		p.own.ledWorks[loopIndex] += led.Work
+	}
 }
 
 func (p *planner) runRound() {
@@ -74,6 +82,7 @@ func (p *planner) runRound() {
 	p.own.coreCount = cmp.Or(usage.CoreCount, 1)
 	p.countLeaders()
 	p.offerShards()
+	p.own.wasRelieved = p.round < p.reliefExpiryRound
 	p.sendReports()
 }
 
@@ -109,25 +118,54 @@ func (p *planner) handleReport(from model.NodeID, received *report) {
 }
 
 func (p *planner) offerShards() {
-	best := p.findBestMoves()
-	p.persistence.addRound(best[reasonRelief].gain, best[reasonCount].gain)
-	context, isCountTurn := p.options.Context, p.isCountTurn()
+	moves, bestGains := p.findBestMoves()
+	excess := 0.0
+	if bestGains[reasonRelief] > 0 {
+		excess = p.computeExcess(moves[reasonRelief].shard, bestGains[reasonRelief])
+	}
+	p.persistence.addRound(bestGains, excess)
 	for range maxRoundMoveCount {
-		next := best[reasonRelief]
-		if !p.persistence.allows(next.reason) {
-			if next = best[reasonCount]; !isCountTurn || !p.persistence.allows(next.reason) {
-				return
-			}
+		cause, isFound := p.selectReason(bestGains)
+		// If the best target is full, no other is used: it would have to pass the shard on.
+		if !isFound || !p.peers[moves[cause].target].intake.hasRoomFor(cause, bestGains[cause]) {
+			return
 		}
-		if !p.peers[next.target].intake.hasRoomFor(next.assessment) {
-			return // A worse target would have to pass the shard on.
+		p.sendOffer(moves[cause], cause)
+		moves, bestGains = p.findBestMoves()
+	}
+}
+
+// computeExcess returns by how much the load of shard's leader exceeds busyLoad, and the mean that it would meet on the peers.
+// The least loaded of several equal peers is often well under that mean, so bestGain counts only beyond maxNoiseExcess.
+func (p *planner) computeExcess(shard model.ShardID, bestGain float64) float64 {
+	ownLoad, _ := p.own.predictLoad(shard, shardCost{})
+	meanLoad := 0.0
+	for _, node := range slices.Sorted(maps.Keys(p.peers)) { // A sum of floats depends on its order.
+		load, _ := p.peers[node].load.predictLoad(shard, shardCost{})
+		meanLoad += load / float64(len(p.peers))
+	}
+	return min(max(ownLoad-meanLoad, bestGain-maxNoiseExcess, 0), ownLoad-busyLoad)
+}
+
+func (p *planner) selectReason(bestGains gains) (cause reason, isFound bool) {
+	for _, cause := range []reason{reasonRelief, reasonWork, reasonCount} {
+		if bestGains[cause] > 0 && p.persistence.allows(cause) && (cause != reasonCount || p.isCountTurn()) {
+			return cause, true
 		}
-		context.SendOnLane(next.target, wire.LaneControl, plannerRoute, &offer{next.shard, next.cost, p.own})
-		p.departures[next.shard] = p.round + offerRoundCount
-		p.own.addLeaders(next.shard, next.cost, -1)
-		p.peers[next.target].load.addLeaders(next.shard, next.targetCost, 1)
-		p.peers[next.target].intake.addShard(next.targetCost)
-		best = p.findBestMoves()
+	}
+	return 0, false
+}
+
+func (p *planner) sendOffer(next move, cause reason) {
+	target := p.peers[next.target]
+	targetCost := convertCost(next.cost, &p.own, &target.load)
+	p.options.Context.SendOnLane(next.target, wire.LaneControl, plannerRoute, &offer{next.shard, cause, next.cost, p.own})
+	p.departures[next.shard] = p.round + offerRoundCount
+	p.own.addLeaders(next.shard, next.cost, -1)
+	target.load.addLeaders(next.shard, targetCost, 1)
+	target.intake.addShard(targetCost)
+	if cause == reasonRelief {
+		p.reliefExpiryRound = p.round + relievedRoundCount
 	}
 }
 
@@ -142,21 +180,30 @@ func (p *planner) isCountTurn() bool {
 	return (p.round+int(p.options.Context.Node))%period == 0
 }
 
-// findBestMoves returns the move with the highest gain for each reason, or else a zero move. Among equals, it takes the cheapest shard.
-func (p *planner) findBestMoves() (best [reasonRelief + 1]move) {
+// findBestMoves returns the move with the highest gain for each reason.
+func (p *planner) findBestMoves() (moves [reasonLimit]move, best gains) {
 	for led, cost := range p.listMovableShards {
 		for _, node := range led.Targets {
-			target := p.peers[node]
-			if target == nil {
+			if p.peers[node] == nil {
 				continue
 			}
-			candidate := move{assessMove(led.Shard, cost, &p.own, &target.load), led.Shard, cost, node}
-			if previous := &best[candidate.reason]; cmp.Or(cmp.Compare(candidate.gain, previous.gain), cmp.Compare(previous.cost.Loop, cost.Loop)) > 0 {
-				*previous = candidate
+			for cause, gain := range assessMove(led.Shard, cost, &p.own, &p.peers[node].load) {
+				if candidate := (move{led.Shard, cost, node}); gain > best[cause] || gain > 0 && gain == best[cause] && p.isBetter(candidate, moves[cause]) {
+					moves[cause], best[cause] = candidate, gain
+				}
 			}
 		}
 	}
-	return best
+	return moves, best
+}
+
+// isBetter decides between moves of equal gain. The initial leaders are spread evenly over all loops, and routers ask them first.
+func (p *planner) isBetter(first, second move) bool {
+	isReturn := func(m move) bool { return p.options.Cluster.GetInitialLeader(m.shard) == m.target }
+	if isReturn(first) != isReturn(second) {
+		return isReturn(first)
+	}
+	return first.cost.Work < second.cost.Work
 }
 
 // listMovableShards divides each load among the shards by their work. On a loaded loop, it omits a shard that has
@@ -167,15 +214,15 @@ func (p *planner) listMovableShards(yield func(*shardSample, shardCost) bool) {
 		nodeWork += sample.Work
 	}
 	for loopIndex, sample := range p.samples {
-		ledWork := 0.0
-		for _, led := range sample.Shards {
-			ledWork += led.Work
+		isHot := func(led shardSample) bool {
+			return p.own.ledWorks[loopIndex] >= minActiveWork && p.own.Loops[loopIndex] >= minWorkLoad &&
+				len(sample.Shards) > 1 && led.Work > p.own.ledWorks[loopIndex]/2
 		}
+		hotIndex := slices.IndexFunc(sample.Shards, isHot)
 		for index := range sample.Shards {
 			led := &sample.Shards[index]
-			isHot := p.own.getShardLoad(led.Shard, shardCost{}) > lightLoad && len(sample.Shards) > 1 && led.Work > ledWork/2
-			cost := shardCost{p.own.Process * led.Work / max(nodeWork, 1), p.own.Loops[loopIndex] * led.Work / max(sample.Work, 1)}
-			if !isHot && p.departures[led.Shard] == 0 && !yield(led, cost) {
+			cost := shardCost{p.own.Process * led.Work / max(nodeWork, 1), p.own.Loops[loopIndex] * led.Work / max(sample.Work, 1), led.Work, hotIndex >= 0}
+			if index != hotIndex && p.departures[led.Shard] == 0 && !yield(led, cost) {
 				return
 			}
 		}
@@ -183,12 +230,12 @@ func (p *planner) listMovableShards(yield func(*shardSample, shardCost) bool) {
 }
 
 func (p *planner) handleOffer(from model.NodeID, received *offer) {
-	verdict := assessMove(received.Shard, received.Cost, &received.Source, &p.own)
-	if verdict.reason == reasonNone || p.intake.isFull() {
+	if p.intake.isFull() || assessMove(received.Shard, received.Cost, &received.Source, &p.own)[received.Reason] == 0 {
 		return
 	}
+	cost := convertCost(received.Cost, &received.Source, &p.own)
 	p.arrivals[received.Shard] = p.round + offerRoundCount
-	p.own.addLeaders(received.Shard, verdict.targetCost, 1)
-	p.intake.addShard(verdict.targetCost)
+	p.own.addLeaders(received.Shard, cost, 1)
+	p.intake.addShard(cost)
 	p.options.Context.SendOnLane(from, wire.LaneControl, wire.Route(received.Shard), &acceptance{})
 }

@@ -4,87 +4,100 @@ import "github.com/edgechase/edgechase/internal/base/model"
 
 const (
 	// busyLoad is the load from which a leader looks for relief. Under it, queues are too short for a move to gain anything.
-	busyLoad = 0.5
-	// Relief starts if it would lastingly gain startGain, and then continues while it gains minGain.
-	startGain, minGain = 0.15, 0.04
-	// lightLoad is the load up to which a node takes any shard of a node that leads more. It is under busyLoad, so that no such shard returns.
+	busyLoad = 0.6
+	// minGain is the least by which the target of a move for relief stays under the source's load. It may exceed that by as much to isolate a hot shard.
+	minGain = 0.04
+	// lightLoad is the load up to which a node takes shards from any peer. It is under busyLoad, so that no such shard returns.
 	lightLoad = 0.4
-	// minReliefCost keeps idle shards where they are.
-	minReliefCost = 0.0002
+	// A loop that leads less than minActiveWork, or about 100 transactions a second, is idle. Its load then comes from
+	// other programs or from steal time, so it ignores all loads, and only evens out the counts.
+	minActiveWork = 500_000
+	// A shard with under minShardWork, or one request a second, relieves nobody.
+	minShardWork = requestWork
+	// A loop with over minWorkLoad passes shards to one that then still has less work by the factor startWorkRatio.
+	// It takes none for reasonCount if it would have more work by maxWorkRatio.
+	minWorkLoad, startWorkRatio, maxWorkRatio = 0.25, 1.5, 1.25
 	// Two nodes' speeds count as equal within maxEqualSpeedRatio, or the noise of steal time would move a shard that is hot by itself.
 	maxEqualSpeedRatio = 1.3
 )
 
-// reason says why a leader moves.
+// reason says why a leader moves. A higher one takes precedence.
 type reason uint8
 
 const (
-	reasonNone reason = iota
-	// reasonCount evens out the numbers of leaders, which prepares an idle cluster for any load.
-	reasonCount
-	// reasonRelief lowers the higher of two loads.
+	// reasonCount evens out the nodes' numbers of leaders, which prepares an idle cluster for any traffic.
+	reasonCount reason = iota
+	// reasonWork evens out the loops' work. Loads show such a difference only near saturation, because a loop with less work makes smaller batches.
+	reasonWork
+	// reasonRelief lowers the higher of two loads, whatever its cause.
 	reasonRelief
+	reasonLimit
 )
 
-// assessment is the value of one move.
-type assessment struct {
-	reason reason
-	// gain is, for reasonRelief, by how much the target's load stays under the source's present one. For reasonCount it is their difference in leaders.
-	gain float64
-	// targetCost is the shard's cost on the target.
-	targetCost shardCost
-}
+// gains has the value of a move for each reason, or 0: the difference in leaders, the ratio of work, and the difference in load.
+type gains [reasonLimit]float64
 
 // assessMove judges the move of a leader that has cost on source.
-func assessMove(shard model.ShardID, cost shardCost, source, target *NodeLoad) assessment {
-	targetCost := convertCost(cost, source, target)
-	sourceBefore, sourceAfter := source.getShardLoad(shard, shardCost{}), source.getShardLoad(shard, cost.scale(-1))
-	targetAfter := target.getShardLoad(shard, targetCost)
-	switch surplusCount := source.leaderCount - target.leaderCount; {
-	case sourceBefore >= busyLoad && sourceBefore-sourceAfter >= minReliefCost && sourceBefore-targetAfter >= minGain:
-		return assessment{reasonRelief, sourceBefore - targetAfter, targetCost}
-	case surplusCount > 1 && targetAfter <= max(lightLoad, sourceAfter-minGain):
-		return assessment{reasonCount, float64(surplusCount), targetCost}
-	default:
-		return assessment{}
+func assessMove(shard model.ShardID, cost shardCost, source, target *NodeLoad) (result gains) {
+	sourceLoad, sourceWork := source.predictLoad(shard, shardCost{})
+	targetLoad, targetWork := target.predictLoad(shard, convertCost(cost, source, target))
+	hasRoom := !target.wasRelieved && targetLoad <= max(lightLoad, sourceLoad)
+	isIdle, hasLessWork := sourceWork < minActiveWork, targetWork <= max(maxWorkRatio*sourceWork, minActiveWork)
+	if surplus := source.leaderCount - target.leaderCount; surplus > 1 && (isIdle && hasLessWork || hasRoom && (hasLessWork || targetLoad < minWorkLoad)) {
+		result[reasonCount] = float64(surplus)
 	}
+	if isIdle || cost.Work < minShardWork {
+		return result
+	}
+	hasRoom = hasRoom || cost.IsBesideHotShard && targetLoad <= sourceLoad+minGain
+	if hasRoom && sourceLoad >= minWorkLoad && sourceWork > startWorkRatio*targetWork {
+		result[reasonWork] = sourceWork / max(targetWork, 1)
+	}
+	if sourceLoad >= busyLoad && sourceLoad-targetLoad >= minGain {
+		result[reasonRelief] = sourceLoad - targetLoad
+	}
+	return result
 }
 
 // convertCost allows for the target's cores and steal time. It cannot know that a processor is faster, which shows only after the move.
 func convertCost(cost shardCost, source, target *NodeLoad) shardCost {
 	if ratio := (1 - source.stolenShare) / (1 - target.stolenShare); max(ratio, 1/ratio) > maxEqualSpeedRatio {
-		cost = cost.scale(ratio)
+		cost.Process, cost.Loop = ratio*cost.Process, ratio*cost.Loop
 	}
 	cost.Process *= source.coreCount / target.coreCount
 	return cost
 }
 
-// persistence tells a lasting gain from noise. It is a cumulative sum, so a large gain passes sooner than a small one.
+// persistence tells a lasting gain from noise. For reasonRelief it is a cumulative sum, so a large excess passes sooner than a small one.
+// See journal/leader-balancing.md for the measured noise.
 type persistence struct {
-	reliefSum       float64
-	isRelieving     bool
-	countRoundCount int
+	excessSum   float64
+	isRelieving bool
+	// roundCounts has the consecutive rounds with a gain.
+	roundCounts [reasonLimit]int
 }
 
 const (
-	// startSum is reached after 0.4 s by a gain of 0.6, and after 3 s by one of 0.2.
-	startSum = 0.75
-	// maxRoundGain keeps one round, such as that of a pause, from reaching startSum.
-	maxRoundGain       = 0.6 * startSum
-	minCountRoundCount = 3
+	// An excess of 0.7 reaches startSum after 0.4 s, one of 0.4 after 0.8 s, and one of 0.16 after 5 s.
+	maxNoiseExcess, startSum = 0.12, 1.0
+	// maxRoundExcess keeps one round, such as that of a pause, from reaching startSum.
+	maxRoundExcess                        = startSum / 2
+	minCountRoundCount, minWorkRoundCount = 3, 10
 )
 
-// addRound takes the highest gain of this round for each reason, or 0 if there was no such move.
-func (p *persistence) addRound(reliefGain, countGain float64) {
-	p.reliefSum = min(max(p.reliefSum+min(reliefGain-startGain, maxRoundGain), 0), startSum)
-	p.isRelieving = reliefGain > 0 && (p.reliefSum == startSum || p.isRelieving && p.reliefSum > 0)
-	if p.countRoundCount++; countGain == 0 {
-		p.countRoundCount = 0
+// addRound takes the highest gains of this round, and planner.computeExcess.
+func (p *persistence) addRound(best gains, excess float64) {
+	p.excessSum = min(max(p.excessSum+min(excess-maxNoiseExcess, maxRoundExcess), 0), startSum)
+	p.isRelieving = p.excessSum == startSum || p.isRelieving && p.excessSum > startSum/2
+	for cause, gain := range best {
+		if p.roundCounts[cause]++; gain == 0 {
+			p.roundCounts[cause] = 0
+		}
 	}
 }
 
 func (p *persistence) allows(cause reason) bool {
-	return cause == reasonRelief && p.isRelieving || cause == reasonCount && p.countRoundCount >= minCountRoundCount
+	return [reasonLimit]bool{p.roundCounts[reasonCount] >= minCountRoundCount, p.roundCounts[reasonWork] >= minWorkRoundCount, p.isRelieving}[cause]
 }
 
 // A node takes at most maxRoundMoveCount shards in one round, and after the first only until they cost maxRoundCost.
@@ -103,9 +116,9 @@ type intake struct {
 func (i *intake) isFull() bool { return i.count >= maxRoundMoveCount || i.cost >= maxRoundCost }
 
 // hasRoomFor limits a source to a part of a difference in leaders, because the target's other peers see that difference too.
-func (i *intake) hasRoomFor(move assessment) bool {
+func (i *intake) hasRoomFor(cause reason, gain float64) bool {
 	const surplusPerMove = 4
-	return !i.isFull() && (move.reason == reasonRelief || float64(surplusPerMove*i.count) < move.gain)
+	return !i.isFull() && (cause != reasonCount || float64(surplusPerMove*i.count) < gain)
 }
 
 func (i *intake) addShard(cost shardCost) {

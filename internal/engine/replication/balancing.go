@@ -29,11 +29,14 @@ func (h *Host) ListLeaderNodes() (nodes []model.NodeID) {
 }
 
 // HandOver implements balancer.Replicas.
-func (h *Host) HandOver(shard model.ShardID, target model.NodeID) {
+func (h *Host) HandOver(shard model.ShardID, target model.NodeID) (isStarted bool) {
 	h.Flush()
-	if r := h.findReplica(shard); r != nil && r.driver.leadership != nil && slices.Contains(r.driver.leadership.listBalancingTargets(), target) {
-		r.driver.leadership.handovers.startHandover(handoverPlan{target: target})
+	r := h.findReplica(shard)
+	if r == nil || r.driver.leadership == nil || !slices.Contains(r.driver.leadership.listBalancingTargets(), target) {
+		return false
 	}
+	r.driver.leadership.handovers.startHandover(handoverPlan{target: target})
+	return true
 }
 
 func (l *leadership) listBalancingTargets() []model.NodeID {

@@ -1,7 +1,7 @@
 package replication
 
 import (
-	"slices"
+	"maps"
 	"testing"
 	"time"
 
@@ -32,15 +32,13 @@ func TestSilenceOfAReplicaThatHasReturnedIsNotInherited(t *testing.T) {
 	require.Zero(t, c.sumStats().RebuildsStarted)
 }
 
-func TestLoadedLeaderHandsOverOnlyToAHealthyVoter(t *testing.T) {
-	c := newSettledCluster(t, 1, 3, 30)
+func TestOnlyHealthyVotersAreTargets(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 1)
 	c.getNode(2).host.SetDraining(true)
-	c.getNode(1).cpuDemand = 1
-	c.waitUntil(10*time.Second, func() bool { return c.getNode(3).host.GetStats().Leaders == 30 })
-	for _, targets := range c.getNode(3).host.ListLedShards {
-		require.False(t, slices.Contains(targets, model.NodeID(2)))
-	}
-	c.getNode(2).host.SetDraining(false)
-	c.getNode(1).cpuDemand = 0
-	c.requireConvergence()
+	c.runFor(4 * time.Second)
+	host := c.getNode(1).host
+	require.Equal(t, map[model.ShardID][]model.NodeID{0: {3}}, maps.Collect(host.ListLedShards))
+	require.False(t, host.HandOver(0, 2))
+	c.moveLeader(3)
+	require.Empty(t, maps.Collect(c.getNode(3).host.ListLedShards)[0], "a shard that has just moved")
 }

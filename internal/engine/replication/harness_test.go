@@ -82,7 +82,6 @@ type testNode struct {
 	links       *credit.Links
 	health      *health.Agent
 	balancer    *balancer.Agent
-	cpuDemand   float64
 	context     *loop.Context
 	machines    map[model.ShardID]*testMachine
 	clockRate   float64
@@ -190,7 +189,6 @@ func (n *testNode) deliverMessage(from model.NodeID, envelope wire.Envelope) err
 	if envelope.Kind == wire.KindCreditMarker || envelope.Kind == wire.KindFragment {
 		return n.links.Deliver(from, envelope, n.host.Deliver)
 	}
-	n.balancer.ObserveMessage(envelope)
 	return n.host.Deliver(from, envelope)
 }
 
@@ -232,7 +230,7 @@ func (n *testNode) start() {
 			startTime := n.context.Now()
 			host.options.Log.Sync(func() { done(n.context.Now()-startTime, nil) })
 		},
-		GetRunQueueWait: func() health.RunQueueWait { return health.RunQueueWait{Usage: loop.CPUUsage{Demand: n.cpuDemand}} },
+		GetRunQueueWait: func() health.RunQueueWait { return health.RunQueueWait{} },
 		OnChange:        func(status health.Status) { host.SetHealth(status) },
 	})
 	n.balancer = balancer.StartAgent(balancer.Options{Context: n.context, Cluster: c.config, Replicas: host, Tables: emptyTables{}})

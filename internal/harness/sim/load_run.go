@@ -214,12 +214,19 @@ func (w *world) sumReplicationStats() (sum replication.Stats) {
 	return sum
 }
 
-// checkStability returns the counts since initial, and reports a violation unless they are 0.
+func (w *world) countBalancingMoves() (moveCount uint64) {
+	for l := range w.listLoops {
+		moveCount += l.engine.Balancer().GetMoveCount()
+	}
+	return moveCount
+}
+
+// checkStability returns the counts since initial, and reports a violation unless they are 0 without the moves of the balancer.
 func (w *world) checkStability(initial replication.Stats) (electionCount, handoverCount, copyCount uint64) {
 	stats := w.sumReplicationStats()
 	electionCount, handoverCount = stats.ElectionsStarted-initial.ElectionsStarted, stats.HandoversStarted-initial.HandoversStarted
 	copyCount = stats.SnapshotsSent - initial.SnapshotsSent
-	if stepDownCount := stats.StepDowns - initial.StepDowns; electionCount+stepDownCount+copyCount > 0 {
+	if stepDownCount := stats.StepDowns - initial.StepDowns; electionCount > w.countBalancingMoves() || stepDownCount+copyCount > 0 {
 		w.reportViolation(Stability, "%d elections, %d step-downs, %d handovers and %d replica copies without a fault",
 			electionCount, stepDownCount, handoverCount, copyCount)
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
@@ -16,6 +17,8 @@ type loadClass struct {
 	client  loadClient
 	streams []*loadStream
 	oracle  *loadOracle
+	// hasShardAffinity begins each transaction on the leader of its first row, as package client does, instead of on a random loop.
+	hasShardAffinity bool
 	// deadline, unless it is 0, is the DeadlineHint of each transaction.
 	deadline time.Duration
 	// lockTimeout, unless it is 0, limits each lock call but the first.
@@ -89,6 +92,9 @@ func (c *loadClass) newTransaction(accesses ...rowAccess) *loadTransaction {
 	stream := drawElement(c.random, c.streams)
 	for stream.loop.engine.IsAvoided() {
 		stream = drawElement(c.random, c.streams)
+	}
+	if leader := c.locks.tables[c.rows.findShard(accesses[0].key)].leader; c.hasShardAffinity && leader != nil {
+		stream = c.streams[slices.IndexFunc(c.streams, func(s *loadStream) bool { return s.loop == leader.eventLoop })]
 	}
 	stream.lastHandle++
 	c.openCount++

@@ -13,7 +13,10 @@ type loopDriver struct{ *eventLoop }
 // ReadClock runs ahead of the simulated time by the cost of the iteration so far.
 func (d loopDriver) ReadClock() time.Duration { return max(d.now, d.busyUntil) }
 
-func (d loopDriver) UpdateTime() { d.updateTime() }
+func (d loopDriver) UpdateTime() {
+	d.updateTime()
+	d.context.BusyTime = d.busyTime
+}
 
 func (d loopDriver) CollectInput(bool) { d.scheduler.TakeInput(d.inbox) }
 

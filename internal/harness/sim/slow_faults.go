@@ -12,7 +12,7 @@ func (f *faultInjector) starveNode(target *node) ([]*node, func()) {
 
 // makeCPUUneven also raises the node's load, because a random run has too few clients for that. Its leaders then leave, and return afterwards.
 func (f *faultInjector) makeCPUUneven(target *node) ([]*node, func()) {
-	target.stolenPercent, target.otherThreadLoad = f.random.drawInt(0, 65), float64(f.random.drawInt(80, 300))/100
+	target.stolenPercent, target.otherThreadLoad = f.random.drawInt(0, 65), float64(f.random.drawInt(120, 300))/100
 	return []*node{target}, func() { target.stolenPercent, target.otherThreadLoad = 0, 0 }
 }
 

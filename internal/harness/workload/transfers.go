@@ -51,6 +51,9 @@ type transfers struct {
 	hotShare    float64
 	hotRowCount float64
 	hotPeriod   time.Duration
+	// hotShardShare of the transfers use only one shard, which is another in each hotShardPeriod.
+	hotShardShare  float64
+	hotShardPeriod time.Duration
 }
 
 func newTransfers(g *Generator, p *parameters) *transfers {
@@ -74,7 +77,9 @@ func (t *transfers) addHotSet(p *parameters, shardRate float64) {
 func (t *transfers) build(s *scenario) {
 	shards := make([]int, 0, maxTransferShards)
 	shardCount := 1
-	if s.random.Float64() < t.crossShardShare {
+	if t.hotShardShare > 0 && s.random.Float64() < t.hotShardShare {
+		shards = append(shards, int(s.start/t.hotShardPeriod)%s.shardCount)
+	} else if s.random.Float64() < t.crossShardShare {
 		shardCount = min(s.drawSpan(), s.shardCount)
 	}
 	for len(shards) < shardCount {
@@ -115,7 +120,9 @@ func (t *transfers) appendRows(s *scenario, rows, shards []int) []int {
 }
 
 func addUniform(g *Generator, p *parameters) {
-	g.addStream(stream{name: "transfer", share: 1, isPoisson: true, build: newTransfers(g, p).build})
+	t := newTransfers(g, p)
+	t.hotShardShare, t.hotShardPeriod = p.getFloat("hot_shard_share", 0, 0, 1), p.getDuration("hot_shard_period", 30*time.Second, time.Millisecond)
+	g.addStream(stream{name: "transfer", share: 1, isPoisson: true, build: t.build})
 }
 
 // addHotAccount locks the hot row last. The rows of the second shard are used in rotation, so that they are rarely contended.

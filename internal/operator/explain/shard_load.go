@@ -17,7 +17,7 @@ const (
 	minHotLoad, minHotRatio = 0.2, 4
 	maxDescribedHotShards   = 3
 	// minLimitingLoad is the load from which the most loaded node limits the cluster's rate.
-	minLimitingLoad = 0.85
+	minLimitingLoad = 0.9
 )
 
 // ShardLoad is the load of a shard on its leader.

@@ -36,6 +36,7 @@ type fixture struct {
 	*localcluster.Cluster
 	t                  *testing.T
 	operatorConfigPath string
+	isUnderLoad        bool
 }
 
 func startFixture(t *testing.T, nodeCount int, edits ...func(*config.Cluster)) *fixture {
@@ -121,7 +122,10 @@ func (f *fixture) requireEvenSpread(ids ...model.NodeID) {
 	for _, id := range ids {
 		stats := f.getStatus(id).Replication
 		require.EqualValues(f.t, config.ReplicationFactor*shardCount/len(ids), stats.Replicas)
-		require.EqualValues(f.t, shardCount/len(ids), stats.Leaders)
+		if !f.isUnderLoad { // Loads decide then, and those depend on the other programs of this machine.
+			// Counts differ by at most 1 between the nodes of a shard. From five nodes on, two of them may share no movable shard.
+			require.InDelta(f.t, shardCount/len(ids), stats.Leaders, float64(len(ids)/5))
+		}
 		require.Equal(f.t, f.loadConfig(f.operatorConfigPath), f.loadConfig(f.getConfigPath(id)))
 	}
 }
@@ -167,6 +171,7 @@ func (f *fixture) requireValue(store *client.Client, expected string) {
 // runUnderLoad runs the gollard workload until procedure returns, and then verifies all records.
 func (f *fixture) runUnderLoad(procedure func(), benchFlags ...string) (report string) {
 	verifyArguments := []string{"verify", "--data-dir", f.Directory}
+	f.isUnderLoad = true
 	var isFinished atomic.Bool
 	var load sync.WaitGroup
 	load.Go(func() {

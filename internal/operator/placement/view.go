@@ -179,10 +179,9 @@ func (s *shardView) isMoving() bool { return !s.isServed || !s.isPlacedOn(s.Desi
 
 // checkIdleLeadersAreEven returns an error while package balancer is certain to move a leader. Under load, it may prefer uneven counts.
 func (v *View) checkIdleLeadersAreEven() error {
-	const maxIdleLoad = 0.15
 	idleLeaderCounts := map[model.NodeID]int{}
 	for _, node := range v.nodes {
-		if node.err == nil && node.placement.PeakLoad <= maxIdleLoad {
+		if node.err == nil && node.placement.IsIdle {
 			idleLeaderCounts[node.ID] = len(node.placement.ServingShards)
 		}
 	}

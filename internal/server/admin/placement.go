@@ -31,7 +31,7 @@ type NodePlacement struct {
 	HasHistoryConflict  bool                        `json:"history_conflict"`
 	HasUncreatedShards  bool                        `json:"uncreated_shards"`
 	ServingShards       []model.ShardID             `json:"serving_shards"`
-	PeakLoad            float64                     `json:"peak_load"`
+	IsIdle              bool                        `json:"idle"`
 	RestoringShardCount uint64                      `json:"restoring_shard_count"`
 	Replicas            []replication.ReplicaStatus `json:"replicas"`
 }
@@ -76,7 +76,7 @@ func (s *Server) getPlacement(request *http.Request) (*NodePlacement, error) {
 		ClusterID: cluster.ClusterID, Node: status.Node, InitialNodeCount: cluster.InitialNodeCount, Version: version.Get(),
 		Revision: cluster.Revision, NodeListDigest: cluster.GetNodeList().ComputeDigest(), IsConfigOutdated: status.IsConfigOutdated,
 		IsDraining: status.IsDraining, ServingShards: status.ServingShards, RestoringShardCount: status.Stats.RestoringShards, Replicas: status.replicas,
-		PeakLoad:           status.Load.GetPeak(),
+		IsIdle:             status.Load.IsIdle,
 		HasHistoryConflict: status.Replication.ConflictingReplicas > 0, HasUncreatedShards: status.Replication.UncreatedReplicas > 0,
 	}, nil
 }
