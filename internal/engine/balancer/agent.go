@@ -8,6 +8,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -21,6 +22,8 @@ const (
 	// from unitQueueDelay on adds queueLoadPerDoubling. It is averaged for longer, because it varies tenfold in an even overload.
 	unitQueueDelay                             = time.Millisecond
 	queueLoadPerDoubling, queueSmoothingWeight = 0.06, 0.2
+	// A disk or a link that lags by credit.MaxLag adds maxLagLoad. Leaders cause most of a link's traffic, but little of a disk's.
+	maxLagLoad = 0.5
 	// An accepted shard waits up to a round for a moment without a resolution.
 	handoverPollInterval = 10 * time.Millisecond
 )
@@ -31,6 +34,8 @@ type Replicas interface {
 	ListLedShards(yield func(shard model.ShardID, targets []model.NodeID) bool)
 	// ListLeaderNodes returns the other nodes that lead one of the loop's replicas.
 	ListLeaderNodes() []model.NodeID
+	// GetLag returns the time that the node needs to receive and sync the entries that it lacks.
+	GetLag() time.Duration
 	// HandOver does nothing unless ListLedShards would yield target for shard.
 	HandOver(shard model.ShardID, target model.NodeID) (isStarted bool)
 }
@@ -139,7 +144,8 @@ func (a *Agent) updateRates(elapsed time.Duration) {
 func (a *Agent) measureLoad(elapsed time.Duration) float64 {
 	context, meanDelay := a.options.Context, a.queueDelaySum/time.Duration(max(a.messageCount, 1))
 	busyShare := min(float64(context.BusyTime-a.busyTime)/float64(elapsed), 1)
-	a.queueLoad += queueSmoothingWeight * (queueLoadPerDoubling*math.Log2(1+float64(meanDelay)/float64(unitQueueDelay)) - a.queueLoad)
+	lagLoad := maxLagLoad * min(float64(a.options.Replicas.GetLag())/float64(credit.MaxLag), 1)
+	a.queueLoad += queueSmoothingWeight * (queueLoadPerDoubling*math.Log2(1+float64(meanDelay)/float64(unitQueueDelay)) + lagLoad - a.queueLoad)
 	a.roundStart, a.busyTime, a.queueDelaySum, a.messageCount = context.Now(), context.BusyTime, 0, 0
 	return busyShare + a.queueLoad
 }
