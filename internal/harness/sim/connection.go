@@ -17,6 +17,7 @@ type connection struct {
 	session  *coordinator.Session
 	latency  time.Duration
 	isClosed bool
+	credit   creditOracle
 }
 
 // reply is a copy of a pb.Reply, which the coordinator reuses.
@@ -68,8 +69,9 @@ func (a *attempt) connect(target *node) bool {
 	if !target.acceptsClients() {
 		return false
 	}
-	c := &connection{loop: drawElement(a.random, target.loops), latency: a.random.drawLatency(a.plan.networkLatency)}
+	c := &connection{loop: drawElement(a.random, target.loops), latency: a.random.drawLatency(a.plan.networkLatency), credit: creditOracle{attempt: a}}
 	c.session = c.loop.engine.Coordinator().OpenSession(func(source *pb.Reply) {
+		c.credit.observeReply(source)
 		if !a.resume.hasMismatch {
 			failover.AcceptPresumedOutcome(source)
 		}
@@ -83,6 +85,7 @@ func (a *attempt) connect(target *node) bool {
 		sent := copyReply(source)
 		egress.passSharedQueue(source, func() { a.scheduleReply(c, sent) })
 	})
+	c.session.SendNoticesWith(c.credit.observeNotice)
 	a.connection = c
 	return true
 }
@@ -115,6 +118,7 @@ func (a *attempt) sendCall(call *pb.Call) {
 	ingress.passSharedQueue(call, func() {
 		c.loop.postAfter(c.latency+c.loop.passTunnel(), func() {
 			c.loop.chargePacket()
+			c.credit.observeCall(call)
 			handleEncodedCall(c.session, call)
 			if call.GetOperation() == pb.Operation_OPERATION_CANCEL {
 				a.recordCancelDelivery()
