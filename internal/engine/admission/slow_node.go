@@ -4,7 +4,7 @@ import "time"
 
 const (
 	slowNodePeriod = 500 * time.Millisecond
-	// A node becomes slow with slowShare of at least minSlowMarkCount marks in a period, and stays so with keptShare.
+	// A node becomes slow with slowShare of at least minSlowMarkCount marks in two successive periods, and stays so with keptShare.
 	// In an even overload, separate windows would only starve the calls that need several nodes.
 	slowShare, keptShare = 0.8, 0.25
 	minSlowMarkCount     = 8
@@ -12,21 +12,24 @@ const (
 
 // slowNodeDetector finds a node that causes most of one loop's marks from a CPU, a disk or a link.
 type slowNodeDetector struct {
-	// slow is valid until a period after periodEnd.
-	slow      Bottleneck
-	periodEnd time.Duration
-	marks     map[Bottleneck]int
+	// candidate has won the last period, and slow the last two. Both are valid until a period after periodEnd.
+	candidate, slow Bottleneck
+	periodEnd       time.Duration
+	marks           map[Bottleneck]int
 }
 
 func (d *slowNodeDetector) addMark(mark Bottleneck, now time.Duration) {
 	if now >= d.periodEnd {
-		d.slow = d.electSlowNode(now)
+		previous := d.candidate
+		if d.candidate, d.slow = d.electSlowNode(now), (Bottleneck{}); d.candidate == previous {
+			d.slow = previous
+		}
 		d.marks, d.periodEnd = map[Bottleneck]int{}, now+slowNodePeriod
 	}
 	d.marks[mark]++
 }
 
-func (d *slowNodeDetector) electSlowNode(now time.Duration) (slow Bottleneck) {
+func (d *slowNodeDetector) electSlowNode(now time.Duration) Bottleneck {
 	if now >= d.periodEnd+slowNodePeriod {
 		return Bottleneck{}
 	}
@@ -34,14 +37,15 @@ func (d *slowNodeDetector) electSlowNode(now time.Duration) (slow Bottleneck) {
 	for _, count := range d.marks {
 		totalCount += count
 	}
+	if d.slow.Node != 0 && float64(d.marks[d.slow]) >= keptShare*float64(totalCount) {
+		return d.slow
+	}
 	for candidate, count := range d.marks {
 		if float64(count) >= slowShare*float64(totalCount) && count >= minSlowMarkCount {
 			return candidate
-		} else if candidate == d.slow && float64(count) >= keptShare*float64(totalCount) {
-			slow = candidate
 		}
 	}
-	return slow
+	return Bottleneck{}
 }
 
 // GetSlowNode returns the resource that causes most marks, or the zero value.

@@ -54,7 +54,8 @@ func (a *admitter) describeFirstCall(call *pb.Call, now time.Duration) admission
 // findSlowShard returns the shard of a key of call that has another node's congested CPU as its leader's, or its disk or link as a replica's.
 func (a *admitter) findSlowShard(call *pb.Call) (shard model.ShardID, isFound bool) {
 	slow := a.limiters.GetSlowNode()
-	if slow.Node == 0 || slow.Node == a.context.Node {
+	// If each node has a replica of every shard, all calls need its disk and its link.
+	if slow.Node == 0 || slow.Node == a.context.Node || slow.Resource != wire.CauseCPU && len(a.routes.cluster.Nodes) <= a.routes.cluster.GetReplicaCount() {
 		return 0, false
 	}
 	for key := range begincredit.ListKeys(call) {

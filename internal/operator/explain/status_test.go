@@ -60,7 +60,7 @@ func TestShardIsUnavailableOnlyIfNoQueryFindsLeader(t *testing.T) {
 
 func TestStatusNamesTheDelayedClassesAndOnlyTheLimitingNode(t *testing.T) {
 	delayed := []admission.DelayedClass{
-		{Name: "import", DelayedTransactions: 500, Bottleneck: admission.Bottleneck{Resource: wire.CauseDisk, Node: 3}},
+		{Name: "import", DelayedTransactions: 500, InClients: 450, Bottleneck: admission.Bottleneck{Resource: wire.CauseDisk, Node: 3}},
 		{Name: "booking", DelayedTransactions: 40, Bottleneck: admission.Bottleneck{Resource: wire.CauseLocks, Node: 1}},
 		{Name: "booking", DelayedTransactions: 2},
 	}
@@ -69,7 +69,7 @@ func TestStatusNamesTheDelayedClassesAndOnlyTheLimitingNode(t *testing.T) {
 		&fakeNode{servingShards: noShards, delayed: delayed}, &fakeNode{servingShards: noShards, delayed: delayed[:1]}, &fakeNode{servingShards: noShards})
 	require.Equal(t, []string{"node 3: overloaded"}, status.Problems)
 	require.Equal(t, []string{
-		`class "import": 1000 delayed by the disk of node 3`,
+		`class "import": 1000 delayed by the disk of node 3; clients hold 900 of them`,
 		`class "booking": 40 delayed by row contention on node 1`,
 		`class "booking": 2 delayed in a burst, or for a shard's leader`,
 	}, status.DescribeDelayedClasses())

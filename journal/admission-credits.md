@@ -1,0 +1,66 @@
+# Admission credits
+
+## Problem
+
+Nodes kept the backlog. Quotas exempted retries, moved calls, route waits and classes that locks limit, and ended when a client stalled.
+Admission also counted 250 ms of a client's silence as a success, and doubled the window. The test case is the soak's load on five nodes and eight cores:
+all nodes are down for 40 s, two return first, the generator is paused for 5 s while the others return, and then one node is paused for 2 s.
+Before the change, the nodes started 150,096 transactions during that pause, 10,920 cycles violated P3, and the backlog never drained.
+
+Quotas also went to every session every 25 ms. 1,000 `Client`s reached 33% of the rate of one in the same run, and 3-17% in earlier ones.
+
+## Options
+
+| Design | Verdict |
+|---|---|
+| A credit reserves a slot, and its call starts at once | Not built. A stalled client would hold slots that it does not use, so credits need an expiry and an account per stream. Each slot would be idle for a client's round trip, and a few credits for each of 5,000 clients exceed any window that locks limit. |
+| The node returns a call that it cannot start | Not built. Each excess call is decoded twice, and a cancel races with its return. |
+| The node publishes which keys and shards are congested | Not built. It needs state and messages per stream, for a set that changes constantly. |
+| **A credit allows an unanswered first call, and replies report its delay** | Kept. The node has no state per credit, and sends nothing to an idle client. It still delays about 50 ms of work, which keeps its window full. |
+
+The client's rule is that of FAST TCP, with the node's own report in place of a guessed base delay. With that rule alone, a window needed over 15 s to fill a round trip of 400 ms,
+because each doubling causes a short queue. It now also grows by the cube of the unused share of the target delay.
+
+A call that waits for its own key or shard would use up the credits of its class. The node therefore names that key or shard, and the client gives it a window of its own until that is idle.
+`spec/credits.pml` shows that barriers block without this, and without the return of a credit at a row wait.
+
+## Results
+
+RESULTS
+
+In `simulate load`, goodput was the same or higher in ten cases, and the nodes delayed at most 420 calls where they had kept the whole excess.
+Time outside the node counts as a queue too. That lowered the p99 of admitted transactions with 8 KB reads on a full link from 4.4-7.1 s to 1.2-1.5 s, in four seeds.
+The first 150 ms of it have since been exempted, because a busy client's jitter would otherwise hold its window at the minimum.
+
+## Lock holders
+
+Three nodes with two cores and one event loop each, holders of two rows, and a kill of one node. One run each:
+
+| Holders per loop | Ended by the kill |
+|---|---|
+| 20,000; 40,000 | None |
+| 80,000 | 49% |
+
+The limit is therefore 40,000 per loop. Nodes with several loops were not measured. From five loops on, the default of `max_open_transactions` is reached first.
+
+## A limiter for a slow node
+
+In the simulator, with one node's link at half the bandwidth, a separate limiter raised goodput by 0-9% in four cases. The gain is small because those transactions show only one of their two keys in the first call.
+On real processes with one capped disk, the node was avoided within seconds with and without it, so that showed nothing.
+The first version elected a slow node from one period of marks. With three equally full links, goodput was then 81-121% of the closed loop's, against 100-142% before.
+It now needs two periods, and ignores disks and links if every node has every shard.
+
+## What could not be deleted
+
+The plan was to end with less code. Admission and the client's pacing grew from 2,650 lines to 3,050.
+
+| Rule | Why credits do not replace it |
+|---|---|
+| The node's pacing of large replies | Tried. The simulator showed no loss. On real processes, 1 MiB reads in a second call at five times the link's capacity fell from 20 commits a second to 0-8: the credit returns with the small first reply, so a whole backlog starts whenever the link is empty. |
+| The client's upload window for calls of 16 KiB or more | Not tried. Each stream keeps at least one credit, so 40 clients would put hundreds of MiB in front of the probes. That window is shared by all of a client's streams. |
+| Moving delayed calls out of the merged class | Not tried. A few calls that are stuck there would hold all credits of their class. |
+
+## Still open
+
+- A queued call stays with the stream that it was given, unless that fails, drains or is avoided. After an outage, the nodes that returned first coordinate the whole backlog.
+- With 1,000 clients, each transaction has its own system calls and gRPC frames on both sides, which are most of the remaining loss.
