@@ -100,3 +100,33 @@ func TestQueuedPipelinedCallIsResolvedByTheIDThatItWasSentWith(t *testing.T) {
 	require.ErrorAs(t, queued.waitForResult(), &unknown)
 	require.Equal(t, model.TxnID{Sequence: sequence}.String(), unknown.TxnID)
 }
+
+func TestBacklogFollowsItsLeaderToAnotherNode(t *testing.T) {
+	t.Parallel()
+	const backlogCount = 300
+	previous, leader := &fakeNode{initialCreditCount: 1, timestamp: 1}, &fakeNode{timestamp: 1}
+	previous.intercept = func(*pb.Call, *pb.Reply) *pb.Reply { return nil }
+	previous.leaders, leader.leaders = []*fakeNode{leader}, []*fakeNode{leader}
+	leader.isAvoided.Store(true)
+	store := connectToFakes(t, client.Options{KeepConnections: true}, previous, leader)
+	callbacks, results := make(chan func(), 10*backlogCount), make(chan error, 2*backlogCount)
+	pipeline, err := store.NewPipeline(func(callback func()) { callbacks <- callback })
+	require.NoError(t, err)
+	for range backlogCount {
+		txn := pipeline.NewTxn(func(_ []client.Row, err error) { results <- err })
+		txn.Begin(client.TxnOptions{Class: "flood"})
+		txn.Lock([]string{"key"}, client.Shared, client.LockOption{})
+		go func() { results <- store.Begin(client.TxnOptions{Class: "flood"}).Delete(t.Context(), "key") }()
+	}
+	leader.isAvoided.Store(false)
+	// A Txn may begin on the new leader, and one call of either kind has the credit.
+	for resultCount := 0; resultCount < 2*backlogCount-1; {
+		select {
+		case callback := <-callbacks:
+			callback()
+		case err := <-results:
+			require.NoError(t, err)
+			resultCount++
+		}
+	}
+}

@@ -71,7 +71,7 @@ func checkKeys(keys []string) error {
 
 // sendFirstCall binds the transaction to a stream. It returns false if none is usable.
 func (t *AsyncTxn) sendFirstCall(call *pb.Call, firstKey string) bool {
-	chosen := t.state.client.pool.routes.Load().chooseStream(firstKey)
+	chosen := t.state.client.pool.routes.Load().chooseFirstStream(&t.state, firstKey)
 	if chosen == nil {
 		return false
 	}

@@ -53,7 +53,7 @@ func (t *AsyncTxn) resumeSuspendedCall(handle uint64) {
 
 // resume repeats the call in progress, if there is one, on another node. It returns false if none is usable.
 func (t *AsyncTxn) resume() (isSent bool) {
-	target := t.state.client.pool.routes.Load().chooseResumeStream(t.state.stream)
+	target := t.state.client.pool.routes.Load().chooseMoveTarget(&t.state)
 	if target == nil {
 		return false
 	}

@@ -55,17 +55,23 @@ func (s *stream) interruptMovableCalls() (idleTxns []*Txn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for handle, txn := range s.txns {
-		switch replies, isPending := s.pending[handle]; {
-		case !isPending:
+		if !s.interruptCall(handle, txn) {
 			idleTxns = append(idleTxns, txn)
-		case txn.pendingMove == failover.MoveByResume:
-			delete(s.pending, handle)
-			replies <- nil // It is buffered, and only the remover of the entry sends.
-		case txn.pendingMove == failover.MoveBySuspension:
-			s.submitCall(makeSuspendCall(handle), "")
 		}
 	}
 	return idleTxns
+}
+
+// interruptCall needs s.mutex. It does nothing to a call that cannot move.
+func (s *stream) interruptCall(handle uint64, txn *Txn) (isPending bool) {
+	replies, isPending := s.pending[handle]
+	if isPending && txn.pendingMove == failover.MoveByResume {
+		delete(s.pending, handle)
+		replies <- nil // It is buffered, and only the remover of the entry sends.
+	} else if isPending && txn.pendingMove == failover.MoveBySuspension {
+		s.submitCall(makeSuspendCall(handle), "")
+	}
+	return isPending
 }
 
 // moveIfIdle leaves a transaction whose caller is in one of its methods to the next check.
@@ -82,14 +88,17 @@ func (t *Txn) moveIfIdle(draining *stream, routes *routes) {
 func (p *Pipeline) moveTxns(draining *connection) {
 	p.deliverReplies()
 	for txn := range p.handles.visitTxns {
-		if txn.state.stream == nil || txn.state.stream.connection != draining {
-			continue
+		if txn.state.stream != nil && txn.state.stream.connection == draining {
+			txn.startMove()
 		}
-		if move := txn.state.stream.selectMove(&txn.state, txn.getPendingCall()); move == failover.MoveByResume {
-			txn.resume()
-		} else if move == failover.MoveBySuspension {
-			txn.state.stream.sendCall(makeSuspendCall(txn.state.handle))
-		}
+	}
+}
+
+func (t *AsyncTxn) startMove() {
+	if move := t.state.stream.selectMove(&t.state, t.getPendingCall()); move == failover.MoveByResume {
+		t.resume()
+	} else if move == failover.MoveBySuspension {
+		t.state.stream.sendCall(makeSuspendCall(t.state.handle))
 	}
 }
 

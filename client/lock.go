@@ -176,7 +176,7 @@ func (t *Txn) sendFirstRequest(ctx context.Context, request *request, firstKey s
 	t.setBeginFields(call)
 	return t.waitForRoutes(ctx, func(routes *routes) bool {
 		t.setLimit(call)
-		if stream := routes.chooseStream(cmp.Or(t.options.RoutingKey, firstKey)); stream != nil && t.sendCall(stream, call) {
+		if stream := routes.chooseFirstStream(t, cmp.Or(t.options.RoutingKey, firstKey)); stream != nil && t.sendCall(stream, call) {
 			t.bindFirstCall(stream, call)
 			t.releaseWhenRunEnds()
 		}

@@ -143,8 +143,12 @@ func (s *pipelineSet) list() []*Pipeline {
 
 // findOwner returns the pipeline to which an encoded reply belongs, or nil.
 func (s *pipelineSet) findOwner(encoded []byte) *Pipeline {
+	return s.findHandleOwner(peekHandle(encoded))
+}
+
+func (s *pipelineSet) findHandleOwner(handle uint64) *Pipeline {
 	pipelines := s.list()
-	number := peekHandle(encoded) >> sequenceBits
+	number := handle >> sequenceBits
 	if number == 0 || number > uint64(len(pipelines)) {
 		return nil
 	}

@@ -38,15 +38,16 @@ type pool struct {
 	currentTLS atomic.Pointer[tls.Config]
 
 	// The pool's goroutine owns the remaining fields.
-	addresses     []string // sorted
-	connections   []*connection
-	idleAddresses []idleAddress // in the order in which they became idle, after those that are due at once
-	backoff       redialBackoff
-	lastFailure   string
-	demand        demandTracker
-	evacuator     evacuator
-	lastOpenTime  time.Time   // when a connection had open transactions at two successive checks
-	connectionTLS *tls.Config // of the connections that are not superseded
+	addresses       []string // sorted
+	connections     []*connection
+	idleAddresses   []idleAddress // in the order in which they became idle, after those that are due at once
+	backoff         redialBackoff
+	lastFailure     string
+	demand          demandTracker
+	evacuator       evacuator
+	backlogMoveTime time.Time
+	lastOpenTime    time.Time   // when a connection had open transactions at two successive checks
+	connectionTLS   *tls.Config // of the connections that are not superseded
 }
 
 func newPool(ctx context.Context, options *Options, goroutines *sync.WaitGroup) *pool {
@@ -82,6 +83,7 @@ func (p *pool) run() {
 			runtime.Gosched()
 			p.checkConnections()
 			p.leaveDrainingNodes()
+			p.moveBacklogs()
 			p.followDemand()
 		case <-p.ctx.Done():
 			return

@@ -71,7 +71,7 @@ func (t *Txn) resumeWith(ctx context.Context, request *request) (isSent bool) {
 }
 
 func (t *Txn) sendResume(routes *routes, call *pb.Call) (isSent bool) {
-	target := routes.chooseResumeStream(t.stream)
+	target := routes.chooseMoveTarget(t)
 	if target == nil {
 		return false
 	}

@@ -25,6 +25,8 @@ type Txn struct {
 	id     string
 	// previousHandles has the streams that the transaction has left with locks, and on which it is not yet canceled.
 	previousHandles []streamHandle
+	// routingShard is the shard whose leader the first call prefers.
+	routingShard model.ShardID
 	// reservedSequence is pb.Call.TxnSequence of the first call.
 	reservedSequence uint64
 	// commitReservation, unless it is nil, keeps room in an upload window for the commit.

@@ -10,6 +10,7 @@ package begincredit
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -245,6 +246,12 @@ func (q *Queue) AbandonCalls() {
 	}
 	*q = *NewQueue(q.stream)
 }
+
+// CountQueuedCalls returns the backlog of all classes.
+func (q *Queue) CountQueuedCalls() int { return len(q.queued) }
+
+// ListQueuedHandles yields them in random order. The caller may cancel or suspend calls meanwhile.
+func (q *Queue) ListQueuedHandles() iter.Seq[uint64] { return maps.Keys(q.queued) }
 
 // ListBacklogs returns pb.SessionRequest.Backlogs.
 func (q *Queue) ListBacklogs() (backlogs []*pb.ClassBacklog) {

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/codel"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 // MaxHolderCount transactions with locks on one event loop make it refuse new ones. When one of three
@@ -79,7 +81,20 @@ func (l *Limiter[T]) limitHeadroom() {
 
 func (l *Limiter[T]) growWindow() {
 	l.limitHeadroom()
-	l.window.grow(l.slotCount, !l.exceedsAddedLatency(slowStartAddedLatency), l.getTime())
+	l.window.grow(l.slotCount, l.selectGrowth())
+}
+
+func (l *Limiter[T]) selectGrowth() float64 {
+	switch {
+	case l.exceedsAddedLatency(slowStartAddedLatency):
+		return congestedGrowth
+	case !l.IsCongested():
+		return slowStartGrowth
+	case l.getTime()-l.window.lastMarkTime > max(2*l.meanSlotTime, codel.Interval) && l.bottleneck.getWinner().Resource == wire.CauseCPU:
+		return recoveryGrowth
+	default:
+		return congestedGrowth
+	}
 }
 
 // GetClassName returns Request.ClassName, or OverflowClassName.

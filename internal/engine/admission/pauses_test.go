@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -53,7 +54,7 @@ func TestLargeWindowStaysCongestedForARound(t *testing.T) {
 		w.shrinkForQueue(1, slotTimeout, time.Second)
 	}
 	for range size {
-		w.grow(size, true, time.Second)
+		w.grow(size, congestedGrowth)
 	}
 	require.Less(t, w.size, size*(1+congestedGrowth))
 }
@@ -102,4 +103,26 @@ func TestSlowClientsCountAgainWhileTheirCommitsWaitForADisk(t *testing.T) {
 		require.Less(t, len(queue), 30)
 	}
 	require.Greater(t, servedCount, seconds*85/100)
+}
+
+// Each transaction takes 50 ms, and the backlog always fills the window.
+func TestWindowRecoversSoonAfterABurstOfCPUMarks(t *testing.T) {
+	const latency = 50 * time.Millisecond
+	for cause, isFast := range map[wire.MarkCause]bool{wire.CauseCPU: true, wire.CauseLocks: false} {
+		s := newTestServer()
+		markEndTime := s.now + 4*latency
+		s.onStart = func(txn *testTxn) {
+			txn.activity = ActivityClientWait
+			if s.now < markEndTime {
+				txn.ticket.Mark(Bottleneck{cause, 2}, wire.UnitMarkWeight)
+			}
+			s.Schedule(latency, func() { txn.ticket.Close(true) })
+		}
+		for index := range 2000 {
+			s.beginTxn("transfer", Request{FirstKey: fmt.Append(nil, index)})
+		}
+		s.advance(4*latency + 700*time.Millisecond)
+		size := s.SelectLimiter("transfer", nil).window.size
+		require.Equal(t, isFast, size > 50, "window of %.0f after marks of %s", size, cause)
+	}
 }

@@ -63,7 +63,7 @@ func (c *Controller[T]) expireSlots() {
 		case ticket.limiter.expectsMarks(activity):
 			c.releaseUnprovenSlot(ticket, activity)
 		case activity == ActivitySilentClientWait: // A barrier needs some growth, but a stalled client would get its whole backlog admitted.
-			ticket.limiter.window.grow(ticket.limiter.slotCount, false, c.options.Clock.Now())
+			ticket.limiter.window.grow(ticket.limiter.slotCount, congestedGrowth)
 			c.releaseUnprovenSlot(ticket, activity)
 		default:
 			ticket.limiter.releaseSlot(ticket, true)

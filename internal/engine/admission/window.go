@@ -21,6 +21,8 @@ const (
 	congestedGrowth = 0.125
 	// maxDecreasePerRound is half of TCP's, because a window regrows only by congestedGrowth per round.
 	maxDecreasePerRound = 0.25
+	// recoveryGrowth replaces it two rounds after the last mark of a CPU, or each burst of steal time would cost seconds. A full disk also marks in bursts.
+	recoveryGrowth = 0.5
 	// slowStartGrowth doubles a window each time that its transactions have all ended.
 	slowStartGrowth = 1.0
 
@@ -110,11 +112,7 @@ func (w *window) decrease(slotCount, lowerBound float64) {
 }
 
 // grow follows an unmarked transaction, which is one of slotCount.
-func (w *window) grow(slotCount int, mayDouble bool, now time.Duration) {
-	growth := slowStartGrowth
-	if w.isCongested(now) || !mayDouble {
-		growth = congestedGrowth
-	}
+func (w *window) grow(slotCount int, growth float64) {
 	if !w.hasManyMarks() {
 		w.divisor = 1
 	}
