@@ -7,7 +7,7 @@ Admission also counted 250 ms of a client's silence as a success, and doubled th
 all nodes are down for 40 s, two return first, the generator is paused for 5 s while the others return, and then one node is paused for 2 s.
 Before the change, the nodes started 150,096 transactions during that pause, 10,920 cycles violated P3, and the backlog never drained.
 
-Quotas also went to every session every 25 ms. 1,000 `Client`s reached 33% of the rate of one in the same run, and 3-17% in earlier ones.
+Quotas also went to every session every 25 ms. 1,000 `Client`s reached 3-17% of the rate of one in some runs, and 40-54% in the three below.
 
 ## Options
 
@@ -26,7 +26,29 @@ A call that waits for its own key or shard would use up the credits of its class
 
 ## Results
 
-RESULTS
+The test case, with one run per line on a busy machine. Other changes to the nodes lie between the lines. No run had a violation.
+
+| Generator | Started during the pause | Longest cycle, ms | Drain, s | Commits a second in the drain |
+|---|---|---|---|---|
+| The previous release's, without credits | 15,946 | 1,453 | 22 | 11,000-19,000 |
+| With credits, three runs | 7,800-8,400 | 483-772 | 16, 20, 20 | 13,000-19,000 |
+| And a backlog that follows its leaders | 7,842 | 674 | 18 | 17,000-24,000 |
+
+`gollard` alone commits 20,000-24,000 a second on those cores, so the ideal drain takes 9 to 12 s. **The target of 1.3 times that is missed, at 1.7 to 1.9.**
+The first four seconds have under half the rate, on nodes that have just started, and the last three serve only the classes that locks limit. The ideal also ignores the node's pause.
+
+Transfers by `RunSteps` in a closed loop of 1,024, on three nodes and five cores, in three alternated runs:
+
+| | One `Client` | 1,000 | Share | Median of a single caller, ms |
+|---|---|---|---|---|
+| Quotas | 23,200; 23,100; 23,400 | 9,300; 12,200; 12,700 | 40-54% | 6.0; 2.8; 2.0 |
+| Credits | 18,400; 20,300; 22,300 | 11,800; 12,100; 14,600 | 59-65% | 2.2; 2.0; 2.0 |
+
+The second build has other changes too, and its lower rate for one `Client` is not explained. The first build with credits reached 23,700, and 51% of that.
+That build also served 5,000 `Client`s at 2,500 a second without an election or a retry.
+With 1,000, scanning the replicas for each ping took 5% of a node, and indexing the leaders at each health check 4% of the clients. Both are now cached.
+
+Eight cases of `measure-overload.sh`, three times each, had no violation and no lost lock. Goodput was as high as before, except once on full links (see below), and once with reads at five times a CPU: 115% of the closed loop's, against 135-138%.
 
 In `simulate load`, goodput was the same or higher in ten cases, and the nodes delayed at most 420 calls where they had kept the whole excess.
 Time outside the node counts as a queue too. That lowered the p99 of admitted transactions with 8 KB reads on a full link from 4.4-7.1 s to 1.2-1.5 s, in four seeds.
@@ -60,7 +82,17 @@ The plan was to end with less code. Admission and the client's pacing grew from 
 | The client's upload window for calls of 16 KiB or more | Not tried. Each stream keeps at least one credit, so 40 clients would put hundreds of MiB in front of the probes. That window is shared by all of a client's streams. |
 | Moving delayed calls out of the merged class | Not tried. A few calls that are stuck there would hold all credits of their class. |
 
+## Bursts of steal time
+
+On twelve machines with 2-60% steal time, clients held a backlog while the loops were 50-65% busy. Three quarters of the capacity marks named a CPU. After each burst of them, a window regrew by an eighth per round for a second.
+
+| Option | In `simulate load` |
+|---|---|
+| A CPU's queue marks 100 ms later | No more goodput, and the admitted p99 in an overload rose by half. Rejected. |
+| Growth by half per round, after two rounds without any capacity mark | The bystanders' p99 beside full disks rose from 84 ms to 180-250 ms. Rejected. |
+| **The same, only if a CPU is the bottleneck** | No clear change. It has not been measured on those machines. |
+
 ## Still open
 
-- A queued call stays with the stream that it was given, unless that fails, drains or is avoided. After an outage, the nodes that returned first coordinate the whole backlog.
+- Gollard's rebookings get marks [that do not depend on the window](admission.md#marks-that-do-not-depend-on-the-window), so they fall behind once commits take 60-80 ms.
 - With 1,000 clients, each transaction has its own system calls and gRPC frames on both sides, which are most of the remaining loss.
