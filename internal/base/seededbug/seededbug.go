@@ -63,6 +63,10 @@ const (
 	HiddenDelta         Bug = "hidden-delta"          // P5: a reader does not see the increments that are not applied
 	SnapshotTakesSum    Bug = "snapshot-takes-sum"    // P5: a snapshot has the deltas of transactions that it excludes
 
+	AcceptLateDelegation Bug = "accept-late-delegation" // P5: a request that its recall has overtaken still stages its commit
+	HoldWithoutRecall    Bug = "hold-without-recall"    // P5: a snapshot is told that a call waits although its primary may have staged it
+	CancelDelegatedCall  Bug = "cancel-delegated-call"  // P9: a cancel aborts a call that its primary has staged
+
 	LoadCanceledRestore Bug = "load-canceled-restore" // restore atomicity: a late request overrules the decision to cancel
 
 	UnconsumedToken Bug = "unconsumed-token"   // P5: a restart token is valid for every later start

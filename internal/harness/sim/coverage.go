@@ -45,6 +45,7 @@ var (
 	counterLookedUpPipelines     = declareCounter("pipeline: a lookup found the commit")
 	counterRepeatedPipelines     = declareCounter("pipeline: a lost call began again")
 	counterNamedPrimaries        = declareCounter("pipeline: the client named the primary")
+	counterDelegatedCommits      = declareCounter("pipeline: the primary staged a commit with its last grant")
 	counterDeletes               = declareCounter("write: delete committed")
 	counterLargeValues           = declareCounter("write: large value committed")
 	counterReturnedLocks         = declareCounter("try: locks returned after a conflict")
@@ -117,6 +118,7 @@ func (c Coverage) addEngineStats(stopped *engine.Engine) {
 	c[counterTokenMismatches] += replicationStats.RestartTokenMismatches
 	stats := stopped.GetStats()
 	c[counterRefusedIncrements] += stats.RefusedIncrements
+	c[counterDelegatedCommits] += stats.DelegatedCommits
 	c[counterOutOfOrderGrants] += stats.OutOfOrderGrants
 	c.incrementIf(stats.Admission.AdmissionDelay > 0, counterAdmissionDelays)
 }
