@@ -14,20 +14,33 @@ import (
 
 const (
 	minPooledBytes = 64
+	// Each doubling of the size has 1 << subclassBits classes, so a buffer exceeds its request by at most a quarter.
+	subclassBits = 2
 	// poisonByte fills released buffers in tests, so that a later use of one gives a wrong result at once.
 	poisonByte = 0xDB
 )
 
-// pools has the first bytes of buffers with a capacity of at least 1 << index. Unlike a slice, a pointer fits in an interface without an allocation.
-var pools [bits.UintSize]sync.Pool
+// pools has the first bytes of the buffers of each class. Unlike a slice, a pointer fits in an interface without an allocation.
+var pools [bits.UintSize << subclassBits]sync.Pool
+
+// findClass returns the largest class whose buffers have at most byteCount bytes.
+func findClass(byteCount int) int {
+	shift := bits.Len(uint(byteCount)) - 1 - subclassBits
+	return shift<<subclassBits + byteCount>>shift
+}
+
+func computeClassBytes(class int) int {
+	const subclassCount = 1 << subclassBits
+	return (subclassCount + class%subclassCount) << (class/subclassCount - 1)
+}
 
 // Allocate returns byteCount bytes of arbitrary content.
 func Allocate(byteCount int) []byte {
-	index := bits.Len(uint(max(byteCount, minPooledBytes) - 1))
-	if start, isReused := pools[index].Get().(*byte); isReused {
-		return unsafe.Slice(start, 1<<index)[:byteCount]
+	class := findClass(max(byteCount, minPooledBytes)-1) + 1
+	if start, isReused := pools[class].Get().(*byte); isReused {
+		return unsafe.Slice(start, computeClassBytes(class))[:byteCount]
 	}
-	return make([]byte, byteCount, 1<<index)
+	return make([]byte, byteCount, computeClassBytes(class))
 }
 
 // Grow returns buffer, or a larger copy, so that byteCount more bytes can be appended without an allocation.
@@ -36,7 +49,7 @@ func Grow(buffer []byte, byteCount int) []byte {
 	if byteCount <= cap(buffer)-len(buffer) {
 		return buffer
 	}
-	grown := Allocate(len(buffer) + byteCount)[:len(buffer)]
+	grown := Allocate(max(len(buffer)+byteCount, 2*len(buffer)))[:len(buffer)]
 	copy(grown, buffer)
 	Release(buffer)
 	return grown
@@ -59,7 +72,7 @@ func Release(buffer []byte) {
 	if testing.Testing() {
 		poisonBuffer(buffer[:cap(buffer)])
 	}
-	pools[bits.Len(uint(cap(buffer)))-1].Put(unsafe.SliceData(buffer))
+	pools[findClass(cap(buffer))].Put(unsafe.SliceData(buffer))
 }
 
 func poisonBuffer(buffer []byte) {

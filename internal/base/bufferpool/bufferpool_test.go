@@ -37,5 +37,13 @@ func TestLargeBuffersAreReused(t *testing.T) {
 func TestReleasedBuffersArePoisonedInTests(t *testing.T) {
 	buffer := Allocate(100)
 	Release(buffer)
-	require.Equal(t, bytes.Repeat([]byte{poisonByte}, 128), buffer[:cap(buffer)])
+	require.Equal(t, bytes.Repeat([]byte{poisonByte}, cap(buffer)), buffer[:cap(buffer)])
+}
+
+func TestEachSizeHasAClassAtMostAQuarterLarger(t *testing.T) {
+	for size := minPooledBytes; size < 1<<30; size += 1 + size/1000 {
+		class := findClass(size)
+		require.True(t, computeClassBytes(class) <= size && size < computeClassBytes(class+1), "size %d", size)
+		require.LessOrEqual(t, computeClassBytes(findClass(size-1)+1), size+size/4)
+	}
 }

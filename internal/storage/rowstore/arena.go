@@ -53,7 +53,7 @@ func (a *arena) releasePages() {
 func (a *arena) allocatePage(entryBytes int) []byte {
 	pageBytes := min(max(a.usedBytes, minPageBytes), maxPageBytes)
 	if a.isShared != nil {
-		return bufferpool.Allocate(max(pageBytes, entryBytes))[:0]
+		return bufferpool.Allocate(max(1<<(bits.Len(uint(pageBytes))-1), entryBytes))[:0] // Pages of few sizes are more often reused.
 	}
 	return make([]byte, 0, max(pageBytes/entryBytes, 1)*entryBytes) // This leaves no unused space when large entries have equal sizes.
 }
