@@ -43,6 +43,14 @@ func Allocate(byteCount int) []byte {
 	return make([]byte, byteCount, computeClassBytes(class))
 }
 
+// Clone returns a copy of data, or nil if that is empty.
+func Clone(data []byte) []byte {
+	if len(data) == 0 {
+		return nil
+	}
+	return append(Allocate(len(data))[:0], data...)
+}
+
 // Grow returns buffer, or a larger copy, so that byteCount more bytes can be appended without an allocation.
 // The caller must keep no other reference to buffer. The capacity beyond the length has arbitrary content.
 func Grow(buffer []byte, byteCount int) []byte {

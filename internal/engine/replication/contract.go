@@ -30,7 +30,7 @@ type Options struct {
 
 // StateMachine is the replicated application of one Raft group. Its methods may call Group.
 type StateMachine interface {
-	// Apply applies the data of a committed proposal. It may retain data.
+	// Apply applies the data of a committed proposal. It must not retain data.
 	Apply(index uint64, data []byte)
 	// SaveState writes any buffered state to the rows, and returns the rest of the
 	// replicated state as of the last Apply. A checkpoint or export follows at once.
@@ -53,7 +53,8 @@ type StateMachine interface {
 
 // Group is a state machine's handle on its Raft group. No method calls back into the state machine.
 type Group interface {
-	// Propose takes ownership of data, which must not be empty. Between StartLeading and StopLeading,
+	// Propose takes ownership of data, which must not be empty, and stays readable until it is applied.
+	// Between StartLeading and StopLeading,
 	// proposals are applied in order and without gaps: if one cannot be, the term ends.
 	// A proposal during a leadership transfer aborts the transfer or waits for its end.
 	Propose(data []byte)

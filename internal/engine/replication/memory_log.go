@@ -3,6 +3,8 @@ package replication
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 )
 
 // entryOverheadBytes is the size of a raftpb.Entry without its data.
@@ -20,6 +22,8 @@ type memoryLog struct {
 	lastAppended position
 	// termStartIndex, unless lastAppended is zero, is an index from which all entries have its term.
 	termStartIndex uint64
+	// firstOwnedIndex, unless it is 0, is that from which appendEntries has added all entries. Recovered ones may share their memory.
+	firstOwnedIndex uint64
 }
 
 func (l *memoryLog) getLastIndex() uint64 { return l.base.Index + uint64(len(l.entries)) }
@@ -41,7 +45,7 @@ func (l *memoryLog) hasPosition(expected position) bool {
 	return err == nil && term == expected.Term
 }
 
-// appendEntries replaces the log from entries[0].Index on.
+// appendEntries replaces the log from entries[0].Index on. It takes ownership of their data.
 func (l *memoryLog) appendEntries(entries []raftpb.Entry) {
 	if len(entries) == 0 {
 		return
@@ -49,6 +53,9 @@ func (l *memoryLog) appendEntries(entries []raftpb.Entry) {
 	last := getEntryPosition(&entries[len(entries)-1])
 	if last.Term != l.lastAppended.Term || entries[0].Index != l.lastAppended.Index+1 {
 		l.termStartIndex = last.Index
+	}
+	if l.firstOwnedIndex == 0 || entries[0].Index < l.firstOwnedIndex {
+		l.firstOwnedIndex = entries[0].Index
 	}
 	l.lastAppended = last
 	keptCount := entries[0].Index - l.base.Index - 1
@@ -65,7 +72,7 @@ func (l *memoryLog) findExcessIndex(maxBytes int) uint64 {
 	return l.base.Index + uint64(count)
 }
 
-// discardPrefix drops the entries through index. It invalidates the results of getEntriesAfter.
+// discardPrefix drops the entries through index. It invalidates the results of getEntriesAfter, and the data of those entries.
 func (l *memoryLog) discardPrefix(index uint64) {
 	if index <= l.base.Index {
 		return
@@ -73,6 +80,11 @@ func (l *memoryLog) discardPrefix(index uint64) {
 	discardedCount := int(index - l.base.Index)
 	l.base = getEntryPosition(&l.entries[discardedCount-1])
 	l.sizeBytes -= sumEntryBytes(l.entries[:discardedCount])
+	for offset := range discardedCount {
+		if discarded := &l.entries[offset]; l.firstOwnedIndex != 0 && discarded.Index >= l.firstOwnedIndex {
+			bufferpool.Release(discarded.Data)
+		}
+	}
 	kept := l.entries[discardedCount:]
 	if len(kept) > 2*discardedCount {
 		clear(l.entries[:discardedCount])

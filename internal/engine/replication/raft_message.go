@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/health"
@@ -182,6 +183,6 @@ func copyMessageData(message *raftpb.Message) {
 	message.Context = bytes.Clone(message.Context)
 	for index := range message.Entries {
 		entry := &message.Entries[index]
-		entry.Data = bytes.Clone(entry.Data)
+		entry.Data = bufferpool.Clone(entry.Data)
 	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -48,6 +49,9 @@ func (r *replica) Apply(index uint64, data []byte) {
 	// A table opens after its stored.Open command, so every later entry is one of its own proposals.
 	author := r.table
 	err := stored.VisitCommands(data, func(kind stored.Kind, txn model.TxnID, body []byte) error {
+		if kind != stored.Commit && kind != stored.EndTokens { // The appliers of all other kinds may retain their bodies.
+			body = bytes.Clone(body)
+		}
 		err := r.applyCommand(kind, txn, body)
 		if finish := finishers[kind]; author != nil && finish != nil {
 			finish(author, kind, txn)

@@ -38,7 +38,9 @@ func init() {
 		r.state.callDigests.addDigest(commit.CallDigest)
 		r.state.lastCommit++
 		if len(commit.Participants) > 0 {
-			r.state.decisions.Set(txn, body)
+			const typicalDecisionBytes = 24
+			decision := setBody(commit, stored.CommitBody{CallDigest: commit.CallDigest, Participants: commit.Participants, Writes: commit.Writes[:0]})
+			r.state.decisions.Set(txn, r.buffers.codec.Append(make([]byte, 0, typicalDecisionBytes), decision))
 		}
 		return nil
 	}, stored.Commit)

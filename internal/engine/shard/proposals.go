@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
@@ -100,7 +101,7 @@ func (p *proposer) takeBatch() (entry []byte) {
 	if len(p.batch) >= maxBatchBytes {
 		entry, p.batch = p.batch, nil
 	} else {
-		entry, p.batch = slices.Clone(p.batch), p.batch[:0]
+		entry, p.batch = bufferpool.Clone(p.batch), p.batch[:0]
 	}
 	return entry
 }

@@ -118,14 +118,18 @@ func (l *Log) Release(holds []Hold, evictionIndex, appliedIndex uint64) (release
 	return releasedIndex
 }
 
-// selectBatch returns a copy of a prefix of entries, which ends from minIndex through maxIndex unless it is too large.
+// selectBatch returns a deep copy of a prefix of entries, which ends from minIndex through maxIndex unless it is too large.
 func selectBatch(entries storage.LogRange, minIndex, maxIndex uint64) storage.LogRange {
 	count, byteCount := 0, 0
 	for index := entries.Base.Index; index < maxIndex && byteCount < maxAppendBytes && (index < minIndex || byteCount < minAppendBytes); index++ {
 		byteCount += entries.Entries[count].Size()
 		count++
 	}
-	return storage.LogRange{Base: entries.Base, Entries: slices.Clone(entries.Entries[:count])}
+	batch := slices.Clone(entries.Entries[:count])
+	for index := range batch {
+		batch[index].Data = slices.Clone(batch[index].Data) // A later Release may let the memory reuse it during the append.
+	}
+	return storage.LogRange{Base: entries.Base, Entries: batch}
 }
 
 func (l *Log) startAppend(history uint64, batch storage.LogRange) {
