@@ -32,6 +32,8 @@ type Context struct {
 	IsDeliveringBulk bool
 	// InputDelay is how long the oldest unprocessed message had waited when the current round of input began.
 	InputDelay time.Duration
+	// TypicalDelay is a moving average of the delay of messages and calls, over about 16 rounds.
+	TypicalDelay time.Duration
 	// CPUWait is how long a thread of the process has recently waited for a core each time that it woke.
 	CPUWait time.Duration
 	// LacksCores reports that other threads of this machine cause a notable CPUWait.

@@ -152,6 +152,7 @@ func (s *Scheduler) measureBacklog() {
 	context.InputDelay = max(s.backlog.queues[classReplication].getDelay(s.now), s.backlog.queues[ClassMessage].getDelay(s.now))
 	context.NetworkDelay = s.driver.GetNetworkDelay()
 	detectorDelay := max(s.backlog.probes.getDelay(s.now), s.backlog.bulk.getDelay(s.now))
+	context.TypicalDelay += (max(context.InputDelay, callDelay) - context.TypicalDelay) / 16
 	context.OtherDelay = max(callDelay, detectorDelay, context.NetworkDelay)
 	s.isLate = max(context.InputDelay, detectorDelay) > lateMessageDelay
 	context.StartDelay = s.backlog.starts.getDelay(s.now)

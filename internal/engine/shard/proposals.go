@@ -17,6 +17,11 @@ const (
 	maxLazyProposalDelay = 50 * time.Millisecond
 	// Deadlines are multiples of lazyProposalInterval, so that the entries of all shards share packets and syncs.
 	lazyProposalInterval = 10 * time.Millisecond
+	// A commit behind an unapplied entry waits for up to commitDelayFactor times the loop's typical queue delay, if that is
+	// at least minBacklogDelay. Fewer and larger entries then shorten those queues. See journal/cost-of-a-commit.md.
+	commitDelayFactor = 4
+	minBacklogDelay   = 500 * time.Microsecond
+	maxCommitDelay    = 20 * time.Millisecond
 	// maxBatchBytes is the size at which buffered commands are proposed before the flush.
 	maxBatchBytes = 256 << 10
 )
@@ -31,8 +36,11 @@ type proposer struct {
 	endedTokens stored.TokensBody
 	// isAwaited is set if a reply waits for a command in batch, and isUrgent if the abort of a victim does.
 	isAwaited, isUrgent bool
-	timer               *timers.Timer
-	deadline            time.Duration // of batch
+	// hasAwaitedCommit is set instead of isAwaited for a commit or a prepare that may wait until commitDeadline.
+	hasAwaitedCommit   bool
+	commitDeadline     time.Duration
+	timer, commitTimer *timers.Timer
+	deadline           time.Duration // of batch
 	// unappliedBytes is the size of the entries that have been proposed but not applied.
 	unappliedBytes int
 	// unappliedEntries has those entries. With batch, they continue a stream in which appliedBytes precede them.
@@ -44,7 +52,12 @@ type proposer struct {
 
 // propose buffers a command for this iteration's entry. body may be nil.
 func (p *proposer) propose(kind stored.Kind, txn model.TxnID, body codec.Value) {
-	p.isAwaited = true
+	switch context := p.env.context; {
+	case kind != stored.Commit && kind != stored.Prepare, context.TypicalDelay < minBacklogDelay:
+		p.isAwaited = true
+	case !p.hasAwaitedCommit:
+		p.hasAwaitedCommit, p.commitDeadline = true, context.Now()+min(commitDelayFactor*context.TypicalDelay, maxCommitDelay)
+	}
 	p.proposeLazily(kind, txn, body)
 }
 
@@ -71,8 +84,11 @@ func (p *proposer) expediteBatch() {
 
 // flush ends an iteration.
 func (p *proposer) flush() {
-	if delay := p.deadline - p.env.context.Now(); p.isAwaited || delay <= 0 {
+	delay, commitDelay := p.deadline-p.env.context.Now(), p.commitDeadline-p.env.context.Now()
+	if p.isAwaited || delay <= 0 || p.hasAwaitedCommit && (commitDelay <= 0 || len(p.unappliedEntries) == 0) {
 		p.proposeBatch()
+	} else if p.hasAwaitedCommit && !p.commitTimer.IsPending() {
+		p.commitTimer = p.env.context.Schedule(commitDelay, p.env.markDirty)
 	} else if len(p.batch) > 0 && !p.timer.IsPending() {
 		p.timer = p.env.context.Schedule(delay, p.flush)
 	}
@@ -93,7 +109,8 @@ func (p *proposer) proposeBatch() {
 			p.group.ExpediteProposals()
 		}
 	}
-	p.isAwaited, p.isUrgent = false, false
+	p.isAwaited, p.isUrgent, p.hasAwaitedCommit = false, false, false
+	p.commitTimer.Stop()
 }
 
 // takeBatch empties batch and returns its content. A buffer of maxBatchBytes or more is not reused, and so needs no copy.
