@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
 )
 
@@ -65,6 +66,10 @@ func (w *layerWriter) writeEntries(output sink, space byte, entries *arena, dele
 			w.onProgress(w.finishedBytes + entries.usedBytes*index/len(items))
 		}
 		entries.prefetchAhead(items, index)
+		if index+2 < len(items) { // Its header has been loaded, and its value was written seconds ago.
+			_, next := entries.getEntry(items[index+2].entry)
+			prefetch.LoadSlice(next.Data)
+		}
 		key, value := entries.getEntry(item.entry)
 		w.key = appendKey(w.key[:0], w.shard, space, key)
 		if value.Exists {
