@@ -48,7 +48,9 @@ func Clone(data []byte) []byte {
 	if len(data) == 0 {
 		return nil
 	}
-	return append(Allocate(len(data))[:0], data...)
+	clone := Allocate(len(data))
+	copy(clone, data)
+	return clone
 }
 
 // Grow returns buffer, or a larger copy, so that byteCount more bytes can be appended without an allocation.

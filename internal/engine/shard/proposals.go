@@ -85,11 +85,12 @@ func (p *proposer) expediteBatch() {
 // flush ends an iteration.
 func (p *proposer) flush() {
 	delay, commitDelay := p.deadline-p.env.context.Now(), p.commitDeadline-p.env.context.Now()
-	if p.isAwaited || delay <= 0 || p.hasAwaitedCommit && (commitDelay <= 0 || len(p.unappliedEntries) == 0) {
+	switch {
+	case p.isAwaited, delay <= 0, p.hasAwaitedCommit && (commitDelay <= 0 || len(p.unappliedEntries) == 0):
 		p.proposeBatch()
-	} else if p.hasAwaitedCommit && !p.commitTimer.IsPending() {
+	case p.hasAwaitedCommit && !p.commitTimer.IsPending():
 		p.commitTimer = p.env.context.Schedule(commitDelay, p.env.markDirty)
-	} else if len(p.batch) > 0 && !p.timer.IsPending() {
+	case len(p.batch) > 0 && !p.timer.IsPending():
 		p.timer = p.env.context.Schedule(delay, p.flush)
 	}
 }

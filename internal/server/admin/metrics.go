@@ -190,7 +190,7 @@ func (w metricWriter) writeNodeMetrics(status *NodeStatus) {
 }
 
 func (w metricWriter) writeSchedulerMetrics(stats *diskio.SchedulerStats) {
-	w.writeFlag("disk_bottleneck", "1 while the disk is so often saturated that the node compresses more.", stats.IsBottleneck)
+	w.writeFlag("disk_bottleneck", "1 while the disk is so often saturated that the node slows its scrubs.", stats.IsBottleneck)
 	w.writeCounter("disk_reads_total", "Reads of the row store's files, without the scrub.", stats.Reads.Count)
 	w.writeCounter("disk_read_bytes_total", "Bytes that the row store has read, without the scrub.", stats.Reads.Bytes)
 	w.writeValue("disk_read_seconds_total", "Duration of the row store's reads. Its rate is the mean number in flight.",

@@ -110,19 +110,9 @@ func (s *Scheduler) GetSyncInterval() time.Duration {
 	return s.policy.GetSyncInterval()
 }
 
-// GetCodec returns the compression that suits the disk's load.
-func (s *Scheduler) GetCodec() compression.Codec {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.policy.IsBottleneck() {
-		return compression.Strong
-	}
-	return compression.Fast
-}
-
-// AppendFrame compresses content with the codec of GetCodec.
+// AppendFrame compresses content for this disk.
 func (s *Scheduler) AppendFrame(buffer, content []byte) []byte {
-	return compression.AppendFrame(buffer, content, s.GetCodec())
+	return compression.AppendFrame(buffer, content, compression.Fast)
 }
 
 // RunLogSync runs a durable write of byteCount bytes to the Raft log. It waits only for a probe.

@@ -184,5 +184,5 @@ func (p *Policy) resizePieces(byteCount float64, delay time.Duration, totalWeigh
 	p.extraPieceBytes = next - MinPieceBytes
 }
 
-// IsBottleneck reports whether the disk has been saturated so often that it is worth CPU time to write fewer bytes.
+// IsBottleneck reports whether the disk has been saturated so often that it has no capacity to spare for Maintenance.
 func (p *Policy) IsBottleneck() bool { return p.meter.isBottleneck }

@@ -11,7 +11,7 @@ const (
 	// minStallDelay shows the same in a disk that is throttled in time slices: it is fast until the slice's quota is used, and then stops.
 	minStallDelay = 4 * targetDelay
 	// The disk becomes the bottleneck when it is saturated for highSaturation of the time, and stays so down to
-	// lowSaturation. The gap is wide because stronger compression itself lowers the saturation.
+	// lowSaturation. The gap is wide because less Maintenance itself lowers the saturation.
 	// Both are low because byte credits slow the writers before the disk is saturated all the time.
 	lowSaturation, highSaturation = 0.01, 0.1
 )
