@@ -32,7 +32,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up. Check that all other nodes are running."
       - alert: EdgechaseFrequentElections
-        expr: sum by (job) (increase(edgechase_raft_elections_total[2m])) > 0
+        expr: sum by (job) (increase(edgechase_raft_election_causes_total{cause!="handover"}[2m])) > 0
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -12,7 +12,8 @@ tests:
       - {series: edgechase_raft_data_lost_replicas, values: 0x30 1x60}
       - {series: edgechase_raft_degraded_shards, values: 0x30 1x60}
       - {series: edgechase_raft_recovering_replicas, values: 0x30 1x60}
-      - {series: edgechase_raft_elections_total, values: 400x30 401+1x60}
+      - {series: 'edgechase_raft_election_causes_total{cause="leader_silent"}', values: 400x30 401+1x60}
+      - {series: 'edgechase_raft_election_causes_total{cause="handover"}', values: 0+5x90}
       - {series: edgechase_cycle_lifetime_seconds_count, values: 0+100x90}
       - {series: 'edgechase_cycle_lifetime_seconds_bucket{le="2"}', values: 0+100x30 3099+99x60}
       - {series: 'edgechase_transactions_total{outcome="COMMITTED"}', values: 0+1000x90}
