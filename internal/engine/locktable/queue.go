@@ -101,28 +101,15 @@ func (t *Table[T]) GrantWaiters(now time.Duration, onGrant func(grant *Request[T
 			l.queue.deferLateEntrants(now)
 		}
 		for l.canGrantHead() {
-			head := l.getHead()
-			isIncrementTurn := len(l.holders) == 0 && head.Reservation != nil
-			if isIncrementTurn && head.Mode == model.Exclusive {
-				t.PlanTurn(head)
-			}
-			if isIncrementTurn && head.Mode != model.Exclusive {
-				t.grantCompatibleWaits(l, head.Mode, onGrant) // Otherwise each one between two other waits would take a turn.
+			if len(l.holders) == 0 {
+				t.startTurn(l, onGrant)
 			} else {
-				onGrant(t.GrantIfCompatible(head))
+				onGrant(t.GrantIfCompatible(l.getHead()))
 			}
 		}
 	}
 	clear(t.changed)
 	t.changed = t.changed[:0]
-}
-
-// Downgrade changes the mode of an exclusive wait during PlanTurn. The head must get the same mode, so that wait is granted with it.
-func (t *Table[T]) Downgrade(wait *Request[T], mode model.Mode) {
-	if wait.Mode = mode; mode != model.Increment {
-		wait.CancelReservation()
-	}
-	wait.lock.queue.countReader(wait, 1)
 }
 
 // IsQueueHead reports whether the wait is the first of its queue.
