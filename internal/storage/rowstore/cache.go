@@ -164,5 +164,5 @@ func (h *handle) evictRows(due []*replica, hasRows *atomic.Bool) {
 // postLater runs task on the loop. Unlike post, it may be called on any loop.
 func (h *handle) postLater(task func()) { h.runOffLoop(func() error { return nil }, task) }
 
-// GetCacheBytes returns the approximate size of the row caches and key indexes on the Go heap.
-func (s *Store) GetCacheBytes() int64 { return s.caches.usedBytes.Load() }
+// GetCacheBytes returns the approximate size of the row caches, key indexes and read-ahead windows on the Go heap.
+func (s *Store) GetCacheBytes() int64 { return s.caches.usedBytes.Load() + s.readAheadBytes.Load() }

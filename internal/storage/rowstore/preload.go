@@ -19,7 +19,9 @@ const (
 	maxSegmentKeyCount, maxSegmentBytes = 1 << 20, 32 << 20
 	// maxMergedBytes is the size up to which a cache is merged with scanned rows, which blocks the event loop.
 	maxMergedBytes = 2 << 20
-	// maxPreloadRatio is the size of a shard, relative to the free memory, above which its first rows would rarely be the ones read.
+	// maxPreloadBytes bounds the time for which loading rows delays the indexes. The cache of a larger shard fills through its misses.
+	maxPreloadBytes = 64 << 20
+	// maxPreloadRatio is the size of a shard, relative to the rows that it may load, above which its first rows would rarely be the ones read.
 	maxPreloadRatio = 4
 )
 
@@ -117,7 +119,7 @@ func (s *rowScan) readRows() error {
 	if err != nil || min(diskBytes, maxSegmentBytes) > s.maxDiskBytes || maxIndexBytes < 8*computeFilterWords(0) || !store.isRunning.Load() {
 		return err
 	}
-	maxRowBytes := store.caches.getPreloadBytes()
+	maxRowBytes := min(store.caches.getPreloadBytes(), maxPreloadBytes)
 	s.canLoadRows = s.canLoadRows && int64(diskBytes)+sumValueBytes(s.view.valueFiles) <= maxPreloadRatio*int64(maxRowBytes)
 	var hashes []uint64
 	var located []locatedRow
