@@ -82,10 +82,13 @@ func (d *failureLookupDriver) handleReply(reply *wire.FailureReply) {
 	}
 	lookup := txn.failureLookup
 	lookup.pendingShards = deleteShard(lookup.pendingShards, reply.Shard)
-	if reply.Outcome != model.OutcomeOpen && reply.Outcome < model.OutcomeCount {
+	switch {
+	case reply.Outcome == model.OutcomeInvalidArgument:
+		d.sendEnding(txn, makeInvalid("the previous node has refused the call: it is malformed, or its values exceed %d bytes", model.MaxReadBytes))
+	case reply.Outcome != model.OutcomeOpen && reply.Outcome < model.OutcomeCount:
 		failure := &wire.LockReply{Status: wire.LockFailed, Failure: reply.Outcome, Certificate: reply.Certificate, Blocker: reply.Blocker}
 		d.sendEnding(txn, makeFailureEnding(failure, []byte(reply.Key)))
-	} else if len(lookup.pendingShards) == 0 {
+	case len(lookup.pendingShards) == 0:
 		d.sendEnding(txn, lookup.end)
 	}
 }

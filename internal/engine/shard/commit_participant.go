@@ -197,6 +197,9 @@ func (p *commitParticipant) finishPrepare(id model.TxnID) {
 // handleRelease ignores a transaction in phaseCommitting, whose proposed command decides its outcome.
 func (p *commitParticipant) handleRelease(release *wire.Release) {
 	p.txns.watermarks.observeSerial(release.Owner.GetCoordinator(release.Txn), release.Serial)
+	if release.Outcome == model.OutcomeInvalidArgument && release.MayBeResumed {
+		p.releaser.waits.replier.keepInvalidCall(release.Txn)
+	}
 	switch txn := p.txns.find(release.Txn); {
 	case txn == nil && p.state.restrictions.isReplaced(release.Txn, release.Owner): // Its successor may still reclaim.
 	case txn == nil:

@@ -26,6 +26,11 @@ func (r *lockReplier) failWithConflict(txn *transaction, outcome model.Outcome, 
 	r.failRequest(txn, outcome)
 }
 
+// keepInvalidCall keeps the end of an invalid call of id for a wire.FailureQuery. Its resume would otherwise report LOCK_LOST without a fault (P9).
+func (r *lockReplier) keepInvalidCall(id model.TxnID) {
+	r.keepConflict(stored.Conflict{Txn: id, Outcome: model.OutcomeInvalidArgument})
+}
+
 func (r *lockReplier) keepConflict(conflict stored.Conflict) {
 	r.conflicts[conflict.Txn] = &conflict
 	r.env.context.Schedule(conflictRetention, func() {

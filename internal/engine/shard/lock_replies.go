@@ -208,6 +208,7 @@ func (r *lockReplier) finishRead(read *grantRead) {
 	case read.hasFailed:
 		r.handleDamagedRead(read)
 	case read.byteCount > model.MaxReadBytes:
+		r.keepInvalidCall(read.txn.ID)
 		r.failRequest(read.txn, model.OutcomeInvalidArgument)
 	case read.values == nil:
 		r.env.sendMark(read.txn, r.getLink(read.txn).Enqueue(credit.Work{
