@@ -29,7 +29,7 @@ const (
 	ticksBeforeIdle = 30
 	// ticksBeforeRepeat is the least interval of queries to a node that has not answered over an intact link.
 	ticksBeforeRepeat = 10
-	// maxUnwatchedAcks in a row cause no query. A DecisionAck gets no reply, and is requested again if it is lost.
+	// maxUnwatchedAcks in a row cause no query. A DecisionAck gets no reply.
 	maxUnwatchedAcks = 3
 	maxQueuedBytes   = 256 << 10
 )
@@ -86,7 +86,10 @@ type route struct {
 	replicaTerm      uint64
 	queue            []wire.Encoded
 	queuedBytes      int
-	// hasDroppedMessages is set from a loss in queue until the wire.LossNotice. The search then continues although the route is unused.
+	// hasUnconfirmedSend is set from a message to leader until its next answer.
+	hasUnconfirmedSend bool
+	// hasDroppedMessages is set from a loss in queue, or a possible one at an earlier leader, until the wire.LossNotice.
+	// The search then continues although the route is unused.
 	hasDroppedMessages bool
 	// changeNumber is the Router's changeCount after the last event that may have lost a message to the shard, or its reply.
 	changeNumber uint64
@@ -135,6 +138,7 @@ func (r *Router) Send(shard model.ShardID, message wire.Message) int {
 		r.Watch(shard)
 	}
 	if route.isReady {
+		route.hasUnconfirmedSend = true
 		return r.context.SendOnLane(route.leader, wire.LaneMain, wire.Route(shard), message)
 	}
 	payload := codec.Marshal(message)
@@ -179,7 +183,7 @@ func (r *Router) MarkAlive(shard model.ShardID) { r.recordAnswer(shard, true) }
 func (r *Router) recordAnswer(shard model.ShardID, isTableOpen bool) {
 	if int(shard) < len(r.routes) && r.routes[shard].isReady {
 		route := &r.routes[shard]
-		route.isAwaited, route.silentTicks, route.unwatchedAckCount = false, 0, 0
+		route.isAwaited, route.hasUnconfirmedSend, route.silentTicks, route.unwatchedAckCount = false, false, 0, 0
 		if route.isTableOpen = isTableOpen; isTableOpen {
 			route.answerTime = r.context.Now()
 		}
@@ -246,6 +250,9 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 	case !route.isReady || info.OpenIndex > route.openIndex:
 		if info.Epoch > route.epoch {
 			route.earlierLeaseExpiry = r.context.Now() + r.cluster.Timers.Lease + r.cluster.Timers.GetMaxLeaseExtension()
+		}
+		if route.leader != 0 && !isFromLeader && route.hasUnconfirmedSend { // Its loss would reset only the link to the previous leader.
+			route.hasDroppedMessages = true
 		}
 		r.changeCount++
 		route.leader, route.infoTime, route.changeNumber = from, info.Time, r.changeCount

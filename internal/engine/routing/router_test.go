@@ -200,3 +200,23 @@ func TestOnlyALargeClusterAwaitsTheAnnouncementAfterARedirect(t *testing.T) {
 		require.Equal(t, 1, countQueries(router, ticksBeforeRepeat)[replicas[2]], "a lost announcement must not end the search")
 	}
 }
+
+func TestSuccessorLearnsOfMessagesThatItsPredecessorMayHaveLost(t *testing.T) {
+	for _, isAnswered := range []bool{false, true} {
+		router := newTestRouter(3)
+		router.onReady = func(model.ShardID) {}
+		router.HandleLeaderInfo(2, &wire.LeaderInfo{Epoch: 1, OpenIndex: 1})
+		router.Send(0, new(wire.DecisionAck))
+		if isAnswered {
+			router.MarkAlive(0)
+		}
+		router.HandleLeaderInfo(3, &wire.LeaderInfo{Epoch: 1, OpenIndex: 2})
+		hasNotice := false
+		router.context.DrainFrames(func(node model.NodeID, _ wire.Lane, frame []byte) {
+			_, envelopes, err := wire.ParseFrame(frame, nil)
+			require.NoError(t, err)
+			hasNotice = hasNotice || node == 3 && envelopes[0].Kind == wire.KindLossNotice
+		})
+		require.Equal(t, !isAnswered, hasNotice)
+	}
+}

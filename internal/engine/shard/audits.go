@@ -49,6 +49,8 @@ func (a *txnAuditor) start() {
 
 func selectAllNodes(model.NodeID) bool { return true }
 
+func selectAllShards(model.ShardID) bool { return true }
+
 func (a *txnAuditor) addSuspect(txn *transaction) { a.suspects = append(a.suspects, txn.ID) }
 
 func (a *txnAuditor) handleEndNotice(notice *wire.EndNotice) {
@@ -61,6 +63,8 @@ func (a *txnAuditor) handleEndNotice(notice *wire.EndNotice) {
 func (a *txnAuditor) sendQueries(pinged map[uint32]bool) {
 	if (a.txns.sweepNumber+uint32(a.env.shard))%routineAuditSweeps == 0 && a.txns.sweepNumber >= routineAuditSweeps {
 		a.requestAudits(selectAllNodes)
+		a.participant.primary.repeatDecisions(selectAllShards)
+		a.repeatDecisionQueries(selectAllShards)
 	}
 	audited, queried := map[uint32]bool{}, map[uint32][]model.TxnID{}
 	for coordinator := range a.txns.owners.Keys {

@@ -63,7 +63,7 @@ func (p *commitPrimary) repeatCommitReply(id model.TxnID, owner model.Owner) {
 func (p *commitPrimary) announceDecision(id model.TxnID) {
 	if body := p.state.decisions.Get(id); body != nil {
 		p.unacknowledged.Set(id, slices.Clone(p.env.buffers.decodeCommit(body).Participants))
-		p.sendDecision(id, func(model.ShardID) bool { return true })
+		p.sendDecision(id, selectAllShards)
 	}
 }
 

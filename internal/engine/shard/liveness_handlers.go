@@ -11,8 +11,9 @@ func init() {
 	}
 	tableHandlers[wire.KindLossNotice] = func(t *table, from model.NodeID, _ wire.Envelope) error {
 		t.auditor.requestAudits(func(node model.NodeID) bool { return node == from })
-		t.primary.repeatDecisions(func(model.ShardID) bool { return true }) // Their acknowledgments may be among the losses.
-		t.auditor.repeatDecisionQueries(func(model.ShardID) bool { return true })
+		isLedBySender := func(shard model.ShardID) bool { return t.env.router.GetLeader(shard) == from }
+		t.primary.repeatDecisions(isLedBySender) // Their acknowledgments may be among the losses.
+		t.auditor.repeatDecisionQueries(isLedBySender)
 		return nil
 	}
 	setTableHandler(func(t *table, message *wire.AbandonNotice) { t.sweeper.handleAbandonNotice(message) })

@@ -142,7 +142,7 @@ func (m *EndNotice) Code(c *codec.Codec) {
 	codec.Int(c, &m.Coordinator)
 }
 
-// LossNotice says that its sender has dropped messages to this shard while it had no route.
+// LossNotice says that its sender has dropped messages to this shard while it had no route, or has sent them to an earlier leader.
 type LossNotice struct{}
 
 // Kind implements Message.
