@@ -49,8 +49,10 @@ That build also served 5,000 `Client`s at 2,500 a second without an election or 
 With 1,000, scanning the replicas for each ping took 5% of a node, and indexing the leaders at each health check 4% of the clients. Both are now cached.
 
 Eight cases of `measure-overload.sh`, three times each, had no violation and no lost lock. Goodput was as high as before, except once on full links (see below), and once with reads at five times a CPU: 115% of the closed loop's, against 135-138%.
+Six cases of `measure-contention.sh`, run once beside the previous release, kept 96-101% of its commit rate, and the same latency of bystanders.
+A simulated barrier of 10,000 members fills in 1.5 s with credits, and in 3.5 s without.
 
-In `simulate load`, goodput was the same or higher in ten cases, and the nodes delayed at most 420 calls where they had kept the whole excess.
+In `simulate load`, goodput was at least 99% of the previous release's in ten cases, and the nodes delayed at most 420 calls where they had kept the whole excess.
 Time outside the node counts as a queue too. That lowered the p99 of admitted transactions with 8 KB reads on a full link from 4.4-7.1 s to 1.2-1.5 s, in four seeds.
 The first 150 ms of it have since been exempted, because a busy client's jitter would otherwise hold its window at the minimum.
 
@@ -74,7 +76,7 @@ It now needs two periods, and ignores disks and links if every node has every sh
 
 ## What could not be deleted
 
-The plan was to end with less code. Admission and the client's pacing grew from 2,650 lines to 3,050.
+The plan was to end with less code. Admission and the client's pacing grew from 2,650 lines to 3,160.
 
 | Rule | Why credits do not replace it |
 |---|---|
