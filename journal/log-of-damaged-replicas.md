@@ -14,8 +14,8 @@ A running replica without rows rewrote its entries every 3 s, and stopped doing 
 
 **Cost.** After such a drop, putting back the replica's old row files no longer repairs it; a snapshot does.
 
-**Not changed.** A replica without rows keeps the entries that a member lacks, because they are the second copy of acknowledged commits. Its repair ends that.
-Beside a dead member it has no place for them but the log. It can exceed the limit, drop that second copy, or stop acknowledging and with it the shard; only the first keeps both the commits and the service.
+**Beside a dead member.** A replica without rows keeps the entries that a member lacks, because they are the second copy of acknowledged commits. At first it had no place
+for them but the Raft log, which then exceeded its limit. They now move to its [retained log](retained-log.md).
 
 **Tests.** `TestStoppedReplicaReleasesALogThatEndsBeforeItsCheckpoint`, `TestReplicaWithoutRowsKeepsItsLogWithinTheLimit`,
 `TestShardWithoutAnyRowsKeepsAndRelocatesAllEntries`, `TestReplicaWithoutRowsKeepsTheEntriesThatAMemberLacks`.

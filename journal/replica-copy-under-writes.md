@@ -1,5 +1,7 @@
 # A replica copy repeated for as long as its shard was written
 
+The [retained log](retained-log.md) has replaced the write budget that this entry describes, and its tests.
+
 **Found by** an independent model tester of the storage. A shard of 1.5 GiB with 10 MiB/s of writes never regained its third replica.
 
 **Cause.** Only 64 MiB of entries stay in memory, and nothing limited the writes during a copy, so the entries after it were gone when it ended.

@@ -15,6 +15,9 @@ import (
 
 const testRowCount = 16
 
+// minStoredEntryBytes is the size from which an entry also counts toward a checkpoint.
+const minStoredEntryBytes = 256 << 10
+
 // shardOracle outlives all replicas, and knows all that any of them has applied or led.
 type shardOracle struct {
 	digests     map[uint64]uint64 // by index: the digest of all entries through it
@@ -102,6 +105,9 @@ func (m *testMachine) Apply(index uint64, data []byte) {
 	key := byte(index % testRowCount)
 	if !m.checkRow(key) && m.leadership != nil { // only a leader's reads find damage
 		m.rows.Read(string([]byte{key}), func(model.Value, error) {})
+	}
+	if len(data) >= minStoredEntryBytes {
+		m.rows.Write([]byte("large"), model.Value{Exists: true, Data: data})
 	}
 	state.expectedRows[key] = state.digest
 	m.rows.Write([]byte{key}, model.Value{Exists: true, Data: binary.LittleEndian.AppendUint64(nil, state.digest)})

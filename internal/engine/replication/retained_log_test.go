@@ -218,3 +218,29 @@ func TestFormerLeaderEndsItsSnapshotToARemovedMember(t *testing.T) {
 	require.NoError(t, c.findServingMachine(0).node.host.ChangeReplicas(0, []model.NodeID{1, 2, 3}))
 	c.waitUntil(time.Second, func() bool { return len(c.getNode(1).host.snapshots.outgoing) == 0 })
 }
+
+func TestRepairSurvivesAFaultDuringItsReplay(t *testing.T) {
+	for name, injectFault := range map[string]func(*testNode){
+		"crash": func(n *testNode) { n.restartWithDisk(n.disk) },
+		"damage": func(n *testNode) {
+			for seed := range uint64(20) {
+				n.disk.retained.DamageRetainedLog(0, rand.New(rand.NewPCG(seed, 1)))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithSlowCopies(t)
+			c.restartAfter(deleteRows, 2)
+			follower := c.getNode(2)
+			replica := follower.host.findReplica(0)
+			for replica.applier.replay == nil || !replica.checkpointer.hasCheckpointed {
+				require.Less(t, c.now, 10*time.Minute)
+				c.writeEntries(minStoredEntryBytes, 10*time.Millisecond)
+			}
+			require.False(t, follower.host.CanReadRows(0))
+			injectFault(follower)
+			c.requireRepair()
+			require.EqualValues(t, 2, c.getNode(1).host.GetStats().SnapshotsSent)
+		})
+	}
+}
