@@ -41,7 +41,16 @@ In the simulator, with five nodes at two thirds of their disks' capacity:
 | Each link in turn has 30 Mbit/s for 400 ms | About 300 txn/s: lock requests and replies cross that link too |
 | Three times the capacity is offered | Mean lag of the worst node 0.2-0.5 s; nothing is retained on disk |
 
-REAL
+On five real processes with disks of 16 MiB/s, on six cores (one run each, before the change for the busy host):
+
+| Case | Before | After |
+|---|---|---|
+| 3,000 txn/s; each second, the next node is stopped for 250 ms: p90; p99 | 88; 297 ms | 25; 255 ms |
+| Closed loop | 5,100/s | 5,200/s |
+| Closed loop with those stops | 4,430/s | 4,430/s |
+| Closed loop; one disk has half the speed, and is not avoided | 2,930/s | 3,190/s |
+
+A stopped node still delays the transactions that it leads or coordinates, which are the p99. A closed loop gains little, because its clients gather there.
 
 ## What remains
 

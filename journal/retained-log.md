@@ -28,7 +28,13 @@ Three nodes on one machine, with 240 shards for the restarts and 4 for the copy.
 | Shard of 4 GB; 360 MB missed | A copy | 1.03 (372 MB), within 5 s of the start |
 | 4,000 txn/s during the rebuild of a 1 GB shard, on disks of 25 MiB/s | 49% | 99.9%, with 562 MB copied in 30 s |
 
-RESTART
+A node that is killed for 14 s under 7,000 txn/s of 4 KB rows, with five nodes and 400 shards on six cores (`scripts/measure-lag.sh restart`, two alternating runs).
+The later build also has the [lag budget](lag-budget.md), and other changes of the same period.
+
+| | Caught up after | Transactions' p99 |
+|---|---|---|
+| Before | Not within 21 s, twice | 2.0 s; 1.9 s |
+| After | 15.5 s; 10.0 s | 1.3 s; 0.3 s |
 
 ## What went wrong
 
@@ -44,6 +50,6 @@ RESTART
 - Writes that exceed the shard's size and 1 GiB during one copy waste it. Nothing slows them any more.
 - Retained files are not scrubbed. Damage shows when they are read, and costs a copy.
 - An hour of a 25 GB shard at peak is 2.2 GB of entries, within its bound of 2.5 GB. That size was not run.
-- The replication package grew from 8,131 lines to PKG, beside 250 in `retention` and 500 in `storage/retainedlog`. Its streams and snapshots still reach into `leadership`, so only the retention policy could be extracted.
+- The replication package grew from 8,131 lines to about 8,760, with the lag budget and the balancer's part, beside 220 in `retention` and 520 in `storage/retainedlog`. Its streams and snapshots still reach into `leadership`, so only the retention policy could be extracted.
 
 **Tests.** `retained_log_test.go` and `TestRandomRetainedLogFaults` in the replication package; `storage/retainedlog`; and the simulator, which must read retained entries in its seeded runs.

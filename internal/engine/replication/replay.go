@@ -10,8 +10,12 @@ import (
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
-// maxReplayBytes bounds one step of a rowReplay. It exceeds maxApplyBytes, because the log grows meanwhile.
-const maxReplayBytes = 256 << 10
+const (
+	// maxReplayBytes bounds one step of a rowReplay. It exceeds maxApplyBytes, because the log grows meanwhile.
+	maxReplayBytes = 256 << 10
+	// A replay waits for each of its checkpoints, so they are large enough for it to outrun a busy shard.
+	replayCheckpointBytes = 32 << 20
+)
 
 // rowReplay applies the retained log to a copy that has repaired a replica. That replica has acknowledged entries during the
 // transfer, so it cannot discard them and take them from the leader again. It runs as one without rows until the rows reach memoryLog.base.
@@ -49,7 +53,7 @@ func (p *rowReplay) runStep() {
 		r.applier.hasRows, r.applier.replay = true, nil
 		r.log.moveTo(p.applied, p.membership)
 		r.driver.start()
-	case r.applier.rows.GetDirtyBytes() >= checkpointBytes:
+	case r.applier.rows.GetDirtyBytes() >= replayCheckpointBytes:
 		r.checkpointer.writeCheckpoint(p.applied, p.membership, p.scheduleStep)
 	default:
 		p.applyEntries(limitEntries(entries.Entries, maxReplayBytes))

@@ -1,5 +1,11 @@
 package replication
 
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/storage"
+)
+
 // Stats holds the counters of a Host since its start, then its gauges.
 type Stats struct {
 	ElectionsStarted   uint64 `json:"elections_started"`
@@ -41,6 +47,10 @@ type Stats struct {
 	ConflictingReplicas uint64 `json:"conflicting_replicas"`
 	// UncreatedReplicas wait for Host.CreateShard, or for a member with the shard's data.
 	UncreatedReplicas uint64 `json:"uncreated_replicas"`
+
+	// Lag is Host.GetLag, and Debt is storage.GetDebt. Add keeps the higher value.
+	Lag  time.Duration `json:"lag_ns"`
+	Debt float64       `json:"debt"`
 }
 
 func (s *Stats) listFields() []*uint64 {
@@ -64,6 +74,7 @@ func (s *Stats) GetStopCause() error {
 
 // Add adds each field of other to s.
 func (s *Stats) Add(other *Stats) {
+	s.Lag, s.Debt = max(s.Lag, other.Lag), max(s.Debt, other.Debt)
 	addends := other.listFields()
 	for index, field := range s.listFields() {
 		*field += *addends[index]
@@ -77,6 +88,7 @@ func (s *Stats) Add(other *Stats) {
 func (h *Host) GetStats() Stats {
 	stats := h.env.stats
 	stats.Syncs, stats.Replicas = h.env.syncs.completedCount, uint64(len(h.replicas.open))
+	stats.Lag, stats.Debt = h.GetLag(), storage.GetDebt(h.options.Log, h.options.Store)
 	retained := &h.env.retentionStats
 	stats.RetainedEntriesAppended, stats.RetainedEntriesRead, stats.RetainedLogErrors = retained.AppendedEntries, retained.ReadEntries, retained.Errors
 	incrementIf := func(condition bool, gauge *uint64) {

@@ -78,7 +78,7 @@ func corruptFiles(directory string, random *rand.Rand) error {
 		}
 		return err
 	}
-	for _, name := range []string{node.RaftLogDirectoryName, node.RowsDirectoryName} {
+	for _, name := range []string{node.RaftLogDirectoryName, node.RowsDirectoryName, node.RetainedDirectoryName} {
 		if err := filepath.Walk(filepath.Join(directory, name), collectPath); err != nil {
 			return err
 		}

@@ -132,6 +132,8 @@ func (w metricWriter) writeRaftMetrics(status *NodeStatus) {
 	w.writeGauge("raft_degraded_shards", "Led shards with too few replicas, or one that lags or is not usable.", float64(status.DegradedShards))
 	w.writeGauge("raft_critical_replicas", "Replicas whose shard stops if this node stops.", float64(stats.CriticalReplicas))
 	w.writeGauge("raft_memory_log_bytes", "Size of the log entries held in memory.", float64(stats.MemoryLogBytes))
+	w.writeGauge("raft_lag_seconds", "Time that this node needs to sync the entries that it lacks.", stats.Lag.Seconds())
+	w.writeGauge("disk_debt", "Backlog of checkpoints and compactions, from 0 to 1, which slows writers.", stats.Debt)
 	w.writeGauge("raft_retained_log_bytes", "Size of the entries on disk for replicas that are down or lag.", float64(stats.RetainedLogBytes))
 	w.writeCounter("raft_retained_log_errors_total", "Failed writes and reads of those entries.", stats.RetainedLogErrors)
 	w.writeCounter("raft_elections_total", "Elections started.", stats.ElectionsStarted)
