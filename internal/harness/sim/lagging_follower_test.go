@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/verify"
 )
 
 // lagTest offers a fixed rate to five nodes, of whose disks it takes about two thirds.
@@ -71,10 +74,14 @@ func (l *lagTest) listSlowdowns() map[string]func(n *node) (heal func()) {
 
 // requireTimelyCyclesAfterACrash relies on the check of P3 in startLoadTraffic.
 func (l *lagTest) requireTimelyCyclesAfterACrash(t *testing.T) {
+	require.Empty(t, l.violations)
 	l.faults.crashNode(l.nodes[1])
 	_, cycles := l.measure(t, 3*time.Second)
 	require.NotZero(t, cycles.Count)
-	require.Empty(t, l.violations)
+	// The clients of a load assume that there is no fault, but the crash of a resolver ends its victim as LOCK_LOST.
+	require.Empty(t, slices.DeleteFunc(l.violations, func(violation Violation) bool {
+		return violation.Promise == verify.P9 && strings.Contains(fmt.Sprint(violation), "of class cycle ended as LOCK_LOST")
+	}))
 }
 
 // Each shard could commit faster without one of its members.
