@@ -19,6 +19,8 @@ const (
 	yieldRoundCount     = 5
 	// relievedRoundCount is the duration of NodeLoad.wasRelieved. Steal time comes in bursts, and each would otherwise move the same shards twice.
 	relievedRoundCount = 50
+	// maxRoundOfferCount lets a node of a small cluster shed most of its leaders in about a second.
+	maxRoundOfferCount = 16
 	maxStolenShare     = 0.95
 )
 
@@ -124,7 +126,7 @@ func (p *planner) offerShards() {
 		excess = p.computeExcess(moves[reasonRelief].shard, bestGains[reasonRelief])
 	}
 	p.persistence.addRound(bestGains, excess)
-	for range maxRoundMoveCount {
+	for range maxRoundOfferCount {
 		cause, isFound := p.selectReason(bestGains)
 		// If the best target is full, no other is used: it would have to pass the shard on.
 		if !isFound || !p.peers[moves[cause].target].intake.hasRoomFor(cause, bestGains[cause]) {

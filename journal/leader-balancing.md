@@ -1,0 +1,84 @@
+# Balancing leaders by load
+
+## Problem
+
+Every node led an equal share of the shards, so the cluster ran at the pace of its slowest machine. With five nodes of two cores, one that lost a core left 56% of the
+even rate, and a dead one 88%. On 400 machines, a leader with 65% steal time lost its lock table: its wait for a core was 9 ms per slice, and [avoidance](slow-nodes.md) needs 20.
+A hot shard shared its event loop with all its neighbors.
+
+## Design
+
+[docs/slow-nodes.md](../docs/slow-nodes.md#balancing) has the rules.
+
+| Question | Choice | Rejected, by reasoning |
+|---|---|---|
+| Who decides | One planner per node | One per event loop. Each would see the same difference in counts or cores, and together they would overshoot. |
+| Many sources, one target | An offer, which the target checks against what it has already accepted | A share of the difference for each source. On 28 nodes one shard is a quarter of a loop. |
+| Transport | Messages of its own | Fields in Raft heartbeats: 80 copies of one report, and a wider interface |
+| After a restart | Counts even out, and ties go to the initial leader | A preferred leader, which would take shards back to a slow node |
+| Rebuild timer | Heartbeats carry each member's silence | A field in the lock table's image, which a failover lacks |
+
+No protocol changed: a move is the planned handover that existed. So there is no new model. The simulator's fault `uneven-cpu` excuses nothing.
+
+## What a load is
+
+The first guess was that utilization is about proportional to the rate. It is not, because a loop with less work makes smaller batches. These are four nodes of two cores
+under a closed loop of 1 KB rows, without moves, as means of one second:
+
+| | Commits/s | Cores in use | Loop busy | Queue delay |
+|---|---|---|---|---|
+| Even, any node | 31,000 | 65-83% | 68-98% | 0.3-11 ms |
+| One node has one core: that node | 16,000 | 96-100% | 89-98% | 6-23 ms |
+| The others | | 61-74% | 61-80% | 0.1-0.6 ms |
+
+So half the rate costs 15 points of utilization, and the noise of an even load is as large for a second or two. The wait in the run queue was useless: it varied from 4% to 140% of a core on equal nodes.
+
+| Signal and trigger | Even load | One node at half speed |
+|---|---|---|
+| Busy share, plus up to 50 points for the delay. The gain of the best move starts relief. | **637 moves in 24 s** on five real nodes; 1,100-1,460 a minute on twelve machines with 2-60% steal time | Simulated: 87% |
+| Busy share alone | No move, simulated | **72-76%:** the others looked 95% busy at three quarters of their rate |
+| Busy share, plus 6 points for each doubling of the delay, averaged for longer. The excess over the peers' mean starts relief. | No move | 87% |
+
+The least loaded of four equal peers is nearly always well under the source, and a moved shard's cold cache then loads its target, which passes others on.
+In a replay of the recorded even load, the cumulative sum reached 0.77-1.2 against the best peer and 0.44 against the mean, without the delay. With the chosen signal it reached 0.48, and relief starts at 1.
+The replayed loss of a core reached 1 after about 2 s.
+
+| Further finding | Change |
+|---|---|
+| Half of 10,000 txn/s on one shard raised its loop only from 52% to 68%, and nothing moved. | Counted work is a reason of its own. |
+| Idle nodes moved leaders when other programs made their loops late. | A loop without requests ignores all loads. |
+| Steal time comes in bursts, after each of which the counts would even out again. | A relieved node takes nothing back for 10 s. Not measured by itself. |
+| A simulated leader with 65% steal time left after 2.3 s, because its saturated loop hid its demand. | Steal time over 25% raises a load: 0.8 s, together with faster averages. |
+| Two sources each filled a returned node, and then corrected each other. | The node with more leaders goes first, in steps of a quarter of the difference. |
+
+## Results
+
+`scripts/measure-balancing.sh` ran a closed loop of 4,000 clients with 1 KB rows and 400 shards, on nodes of two cores. Each cell is one run. The rate of one cluster varied by a third from second to second.
+
+| Case | Nodes | Share of the even rate | Limit | Notes |
+|---|---|---|---|---|
+| Even | 4; 5 | | | No move |
+| One node has one core | 4 | 79% | 87.5% | Other programs disturbed the last 8 s |
+| The same, and another node every 10 s | 4 | **68%;** 51% without moves | 87.5% | With at most 8 offers in a round |
+| Half of 15,000 txn/s on one shard; then on another | 5 | | | 78 of its 79 neighbors had left after 7 s; all after 4 s |
+
+In the simulator, with five nodes, one at half speed leaves 87% and a moving one 79%. A leader with 65% steal time hands over after 0.8 s, with 10 and with 24 nodes for 10 shards, and no transaction fails.
+On 1,000 simulated nodes with 20 shards, nothing moved without a fault, and the reports added 0.02 packets per commit.
+
+## A slow disk or link
+
+A follower receives and writes the same bytes as a leader. So a node whose disk is the limit stays the limit without any leader, and only two things help.
+
+- **Leaving it behind,** as avoidance does for a disk or link that is three times slower than its peers' and under 25 MiB/s. Its lag then has no bound, and after the death of a second replica,
+  fences wait for all of it (P3). Lowering that limit to 1.5 times would trade a promise for throughput, so it was not built.
+- **Moving replicas.** A leader replaced the follower on a node that had lagged four times as much as any other, for a fifth of `timers.rebuild`. In the simulator, with one disk at 40% and 400 txn/s offered,
+  two replicas began to move, the rate stayed at 270-340, and the longest cycle rose from 0.1 to 1.1 s. The cause was not traced; the copies probably starve beside the backlog. It was removed.
+
+For the same reason the balancer replaced none of package `health`, whose verdict also moves open transactions and relays. That has about 1,600 lines, as before. The balancer has 780.
+
+## Still open
+
+- A change of speed costs about 2 s at a reduced rate: 1 s to tell it from noise, and 1 s for the moves and for clients to learn of them.
+- A slower processor without steal time shows only as load. If its only shard saturates it, that shard looks hot by itself, and stays.
+- Shards do not move between the loops of one node. A hot shard's neighbors go to other nodes.
+- A new leader's row cache is cold.
