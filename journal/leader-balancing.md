@@ -59,7 +59,9 @@ The replayed loss of a core reached 1 after about 2 s.
 |---|---|---|---|---|
 | Even | 4; 5 | | | No move |
 | One node has one core | 4 | 79% | 87.5% | Other programs disturbed the last 8 s |
+| One node has one core | 5 | 28,300/s against 24,600/s | 90% | Separate clusters, whose noise exceeds the effect. The node led 11-33 shards. |
 | The same, and another node every 10 s | 4 | **68%;** 51% without moves | 87.5% | With at most 8 offers in a round |
+| One disk of 30 MiB/s; one link of 200 Mbit/s | 4 | **52%; 30%** | | Other programs took CPU time throughout. The link caused 150 moves without a lasting relief. |
 | Half of 15,000 txn/s on one shard; then on another | 5 | | | 78 of its 79 neighbors had left after 7 s; all after 4 s |
 
 In the simulator, with five nodes, one at half speed leaves 87% and a moving one 79%. A leader with 65% steal time hands over after 0.8 s, with 10 and with 24 nodes for 10 shards, and no transaction fails.
@@ -78,6 +80,7 @@ For the same reason the balancer replaced none of package `health`, whose verdic
 
 ## Still open
 
+- Twelve machines with 0-33% steal time still moved about 15 leaders a second at 120,000 txn/s. The moves are not counted by reason, so the cause and the cost are unknown.
 - A change of speed costs about 2 s at a reduced rate: 1 s to tell it from noise, and 1 s for the moves and for clients to learn of them.
 - A slower processor without steal time shows only as load. If its only shard saturates it, that shard looks hot by itself, and stays.
 - Shards do not move between the loops of one node. A hot shard's neighbors go to other nodes.
