@@ -12,7 +12,7 @@ and `taskset` confines the step to it. With fewer than 16 cores there is one slo
 |---|---|
 | The binary is built once, and once with `-race`. Tests find it in `EDGECHASE_TEST_BINARY`. | Each test process linked its own, beside running clusters. The path differs in each run, so the test cache returns no result of another binary. |
 | `test_go` runs the deterministic packages first, and then the README's command, which finds them in the test cache. | With `-p 2`, the simulator would run beside `e2e` and occupy all cores of the slot. |
-| The race tests are three steps: `e2e`, the other packages, and the heavy tests. | `e2e` alone took ten minutes. |
+| The race tests are four steps: `e2e`, `operator`, the other packages, and the heavy tests. | `e2e` alone took ten minutes. |
 | The heavy race tests name their packages. | `-run` on `./...` linked about 60 instrumented test binaries to run tests in three. |
 | Test clusters have two event loops per node. | A node derives the count from its share of the cores. In a slot, three nodes would have one loop each, and races between loops would go untested. On 2 cores they always did. |
 | Spin runs one search per core, not four in all. | Its cases take 640 core-seconds. |

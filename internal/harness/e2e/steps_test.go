@@ -79,7 +79,7 @@ func testStepsSeeEarlierWrites(t *testing.T, f *fixture) {
 		"overflows int64":                      client.Add("{1}sum", 1<<63-1),
 		"not a decimal int64":                  client.Add("{4}large", 1),
 		"INVALID_ARGUMENT: steps[1]: kind 0":   {Key: "{1}sum"},
-		"only an ADD step":                     client.Read("{1}sum").WithMinimum(0),
+		"only an ADD or INCREMENT step":        client.Read("{1}sum").WithMinimum(0),
 	} {
 		_, err := f.runSteps(t, client.Delete("{3}buffered"), step)
 		require.ErrorContains(t, err, expected)
