@@ -14,3 +14,5 @@ Later sweeps look those keys up, which does not reach the older table, and colle
 **Remaining.** The files that exist when a sweep meets the damage stay, because the table may point to them. That repeats after each restart, and after 64 MiB of remembered keys. `TestValueFilesFromBeforeADamagedTableAreCollected` is expected to fail.
 
 **Tests.** `TestDamagedValueFileDoesNotStopTheCollection`, and `TestDamagedTableDoesNotStopTheCollectionOfValueFiles`, which also restores the table and reads all rows.
+
+The remaining case was fixed later: see [large shards](large-shards.md#reclaiming-space).

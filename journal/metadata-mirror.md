@@ -41,3 +41,15 @@ A start durably removes a mirror that does not match, and rewrites it if the met
 
 **Not fixed.** With a sequence number of 0, only the table number is evidence. It accepts an older mirror, and a newer one if the manifest was copied during that very ingestion, just after a concurrent compaction.
 An exact check needs a new mirror after each compaction, which was not built. `TestOlderMetadataMirrorIsRejectedAfterACompaction` is an expected failure.
+
+## The mirror is gone
+
+No evidence in the manifest survives every compaction, so the cause was removed: the second copy is now a key of the same table, and cannot come from another time.
+That had been rejected above, because both copies would share a block. A third key with 4 KiB of zeros between them prevents that, also after compactions.
+Mirrors of earlier releases are never read, and a start deletes those of readable shards.
+
+**Gain.** No directory sync, file creation or list of all tables for each checkpoint; 7% of the row store's CPU time in `BenchmarkNodeTraffic`.
+
+**Loss.** Damage to the index or filter block of that one table now stops a sole copy, like damage to its footer. So does a metadata block that is already damaged at the upgrade, unless the earlier release has written a checkpoint since.
+
+**Tests.** `TestOneDamagedBlockLeavesTheCheckpointMetadataReadable` moves the first copy through a block, and `TestOlderMetadataMirrorIsRejectedAfterACompaction` covers both versions of the file.

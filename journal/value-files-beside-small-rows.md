@@ -7,3 +7,5 @@
 - **Rejected on paper.** Adding to the budget as large values are written: a sweep that resumes within a checkpoint would relocate keys out of order.
 - **Cost.** A checkpoint of a shard with both kinds of rows reads up to twice its own bytes more. That was not timed.
 - **Test.** `TestValueFilesBesideManySmallRowsStayBounded` peaks at 12.0 MB without the fix, and 3.0 MB with it. Its part for the live values alone is an expected failure.
+
+The remaining case was fixed later: see [large shards](large-shards.md#reclaiming-space).

@@ -14,9 +14,11 @@ Existing files are collected too, and no format changes.
 
 **Test.** `TestValueFilesStayBoundedWithMixedCompressibility`.
 
-## Open: the garbage of the last sweeps
+## The garbage of the last sweeps
 
 The tester's script allows 3 times the live size of 18 MiB. It failed once, at 4d1d7fd beside other load, with 3.1 times. Six further runs each gave 2.5-2.7 at b586b75, and 2.6-2.9 at d81acf5; no cause of that difference was found.
 
 By reading, the ratio of 2 applies to what a sweep has measured. The open file is not measured, and a victim is deleted only after the next sweep, so the garbage of the last sweeps comes on top: 10 to 21 MiB in those runs.
 That matters only while a few checkpoints overwrite much of a shard. A lower ratio would only hide it, at three times the relocations. A subtest of the test above is the expected failure.
+
+The remaining case was fixed later: see [large shards](large-shards.md#reclaiming-space).

@@ -59,6 +59,7 @@ type Store struct {
 	stagingDirectory string
 	// These are the constants of the same names, except in tests.
 	minValueFileBytes      int64
+	toleratedExcessBytes   int64
 	fileBytesPerStepRow    int64
 	minSweptRows           int
 	maxSegmentKeyCount     int
@@ -120,6 +121,7 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 		stagingDirectory:       fileSystem.PathJoin(options.Directory, "staging"),
 		maxSegmentKeyCount:     maxSegmentKeyCount,
 		minValueFileBytes:      minValueFileBytes,
+		toleratedExcessBytes:   toleratedExcessBytes,
 		fileBytesPerStepRow:    fileBytesPerStepRow,
 		minSweptRows:           minSweptRows,
 		chainCompactionTimeout: chainCompactionTimeout,

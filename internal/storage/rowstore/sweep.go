@@ -44,8 +44,8 @@ type sweep struct {
 }
 
 // finish returns the files that are still needed, and the next sweep. It compares sizes on disk.
-// Its result is valid even with an error, which comes from the read of a sample.
-func (s sweep) finish(files []valuefile.Info, reader *valuefile.Reader) (retained []valuefile.Info, next sweep, readError error) {
+// An excess of up to toleratedBytes causes no relocation. Its result is valid even with an error, which comes from the read of a sample.
+func (s sweep) finish(files []valuefile.Info, toleratedBytes int64, reader *valuefile.Reader) (retained []valuefile.Info, next sweep, readError error) {
 	next.victims, next.estimates, next.usesLookups = map[uint64]bool{}, map[uint64]compressionEstimate{}, s.usesLookups
 	var measured []valuefile.Info
 	var liveDiskBytes float64
@@ -71,7 +71,7 @@ func (s sweep) finish(files []valuefile.Info, reader *valuefile.Reader) (retaine
 		return cmp.Compare(liveFractions[left.Number], liveFractions[right.Number])
 	})
 	pendingBytes := 2 * float64(sumLengths(files)-s.startBytes)
-	excessBytes := float64(sumLengths(retained)) - maxSpaceRatio*liveDiskBytes + max(pendingBytes-liveDiskBytes/pendingGarbageDivisor, 0)
+	excessBytes := float64(sumLengths(retained)-toleratedBytes) - maxSpaceRatio*liveDiskBytes + max(pendingBytes-liveDiskBytes/pendingGarbageDivisor, 0)
 	// Relocating a file that is mostly live would cost more than the bytes that it frees.
 	for ; excessBytes > 0 && len(measured) > 0 && liveFractions[measured[0].Number] <= 1.0/maxSpaceRatio; measured = measured[1:] {
 		next.victims[measured[0].Number] = true

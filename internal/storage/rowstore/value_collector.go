@@ -35,6 +35,9 @@ const (
 	// maxRelocationWindowBytes bounds the memory of a step.
 	maxRelocationWindowBytes = 32 << 20
 
+	// toleratedExcessBytes is about three checkpoints. The values of a smaller shard are soon overwritten, so moving them only costs CPU time.
+	toleratedExcessBytes = 3 << 20
+
 	// If the tables are over maxInlineRatio times the large values, lookups cost less than a scan.
 	maxInlineRatio = 4
 	// A checkpoint then looks up lookupRatio times its own large values. That also passes all before half are overwritten.
@@ -240,7 +243,7 @@ func (c *valueCollector) finish() ([]valuefile.Info, error) {
 		c.sweep = sweep{usesLookups: true}
 	} else if isComplete {
 		var sampleError error
-		files, c.sweep, sampleError = c.sweep.finish(files, c.reader)
+		files, c.sweep, sampleError = c.sweep.finish(files, store.toleratedExcessBytes, c.reader)
 		_, sampleError = store.classifyReadError(shard, sampleError)
 		fatalError = errors.Join(fatalError, sampleError)
 	}

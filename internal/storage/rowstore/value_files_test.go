@@ -43,7 +43,7 @@ func openLargeRows(t *testing.T, fileSystem vfs.FS) *largeRows {
 
 func (r *largeRows) openStore(fileSystem vfs.FS) {
 	r.testStore = openTestStore(r.t, r.options, fileSystem)
-	r.shared.minValueFileBytes = 16 << 10
+	r.shared.minValueFileBytes, r.shared.toleratedExcessBytes = 16<<10, 0
 	r.replica, _ = r.OpenReplica(0)
 }
 
