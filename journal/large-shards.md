@@ -80,6 +80,7 @@ The total did not rise because the [metadata mirror](metadata-mirror.md) is gone
 
 **Wrong guess:** that this settled the cost of a commit. Five nodes on 32 cores, with a million documents in 400 shards, took 269-289 µs before and 312-320 after, in three alternating runs; small rows took 91-94 and 92-93.
 They also wrote 6% more. Each checkpoint overwrote half of such a shard, and the new allowance for garbage made it relocate values that were about to die. A shard now tolerates an excess of 3 MiB.
+That fix is not confirmed on a quiet machine. Two pairs of runs on a busy one gave 223 and 194 µs before, and 192 and 237 after; 7% more bytes are still written.
 
 **A bug of the small base level.** Pebble divides the score of level 0 by the fill of the next level. The writes of a damaged shard cannot pass its damaged table, and filled the base level ten times over, so no shard was compacted.
 Deep groups are now compacted manually while a compaction is suspended (`TestWritesToADamagedShardStarveNoCompaction`).
