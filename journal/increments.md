@@ -34,6 +34,23 @@ shared machine. Each figure is one run of 3 s whose balances were checked in a s
 | The same with 45 ms and 4,096 clients | | | | 12,700 |
 | TPC-C's locks, 4 warehouses | 5,730-6,270 | 9,840 | 9,590 | 10,300-12,200 |
 
+Two further runs of the final code, on 8 cores, 2.5 s each:
+
+| Case | Transactions a second | Of uniform transfers in the same run |
+|---|---|---|
+| Uniform | 22,600; 17,700 | |
+| Zipf 0.99 | 21,100; 16,300 | 94%; 92% |
+| Zipf 1.2 | 25,000; 22,600 | 111%; 127% |
+| Zipf 0.99, near the minimum | 13,500; 15,500 | 60%; 87% |
+| One fee account, worst position | 15,800; 16,500 | 70%; 93% |
+| Two fee accounts | 16,900; 14,600 | 75%; 83% |
+| The same with 45 ms and 4,096 clients | 13,400; 11,300, with a p99 of 2.2 s | |
+| TPC-C's locks, 4 warehouses | 12,100; 11,000 | |
+
+Uniform transfers with `Add`, alternately before and after the first version: 24,800, 26,200, 20,700 and 25,400 against 24,400, 23,300, 23,700 and 21,600.
+The medians differ by 6%, and the runs of one version by up to 21%, so this neither shows nor excludes a small cost. A transaction without increments
+pays for a few checks of an empty table, and 8 more bytes in each lock request.
+
 A second load had two hot rows in every transaction, at 13,000-18,000 a second. Five transactions a second that held one of them for 5 ms, read it, or
 deadlocked through it left 12,500-17,400 in every second. Then the row was emptied, and refilled:
 
