@@ -31,8 +31,7 @@ type connection struct {
 	ageTicks        atomic.Int64
 	health          connectionHealth
 
-	writeMutex  sync.Mutex
-	writeBuffer []byte
+	writeMutex sync.Mutex
 
 	// The remaining fields belong to routeTable.
 	isEdge atomic.Bool
@@ -52,15 +51,8 @@ func (c *connection) writePacket(outgoing *packet) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	outgoing.receiptCount = c.health.recordWrite(outgoing.kind)
-	buffer := c.writeBuffer
-	if sizeBytes := packetHeaderBytes + len(outgoing.payload); sizeBytes > maxRetainedBufferBytes {
-		buffer = bufferpool.Allocate(sizeBytes)
-		defer bufferpool.Release(buffer)
-	}
-	encoded := append(appendHeader(buffer[:0], outgoing), outgoing.payload...)
-	if cap(encoded) <= maxRetainedBufferBytes {
-		c.writeBuffer = encoded
-	}
+	encoded := append(appendHeader(bufferpool.Allocate(packetHeaderBytes + len(outgoing.payload))[:0], outgoing), outgoing.payload...)
+	defer bufferpool.Release(encoded)
 	c.counters.writes.Add(1)
 	c.counters.sentBytes.Add(uint64(len(encoded)))
 	if _, err := c.stream.Write(encoded); err != nil {
