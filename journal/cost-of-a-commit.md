@@ -158,6 +158,6 @@ Small objects probably cause most of the allocator's work, and the profile is fl
   Only fewer objects and messages per transaction can lower it: one pooled record, and a function call to a shard on the same loop.
 - Below saturation, sockets, gRPC and schedulers take 40%. A grid of 2 ms recovers up to half of that, at a price in latency.
 - A value is compressed and written twice on each replica. A log that is also the value store would save a third of the bytes, and most of the checkpoints' time.
-- A commit of 1 MiB rows still allocates 20 times its values. The sources were not profiled.
+- A commit of 1 MiB rows still allocates 20 times its values. No source has over 13%: the proposer's batch, pools that each collection empties, fragments and inboxes.
 - With `measure-overload.sh --seconds 6`, one run each, peak memory rose from 731 to 917 MiB with 1 KB rows and from 1,018 to 1,686 MiB with 1 MiB rows, where goodput was 75% of a higher capacity instead of 100%.
   The pools' part in that is unknown.
