@@ -62,7 +62,7 @@ func BenchmarkNodeTraffic(b *testing.B) {
 
 func runNodeTraffic(b *testing.B, rowsPerShard, documentBytes int, shouldLoad bool) {
 	options := makeOptions(b)
-	options.CacheBytes = 1 << 30
+	options.CacheBytes, options.ReplicaCount = 1<<30, nodeReplicaCount
 	node := nodeTraffic{testStore: openTestStore(b, options, vfs.Default), documentBytes: documentBytes}
 	checkpointInterval := min(writesPerCheckpoint, 2<<20/(documentBytes+20))
 	for shard := range node.replicas {

@@ -21,7 +21,10 @@ const (
 	// The levels grow from about the size of one shard's due checkpoints to that of the store, by at most levelMultiplier
 	// each. So a row is rewritten a logarithmic number of times, however the writes are spread over the shards.
 	// A larger base level would be rewritten whole by each compaction of a busy shard. See journal/large-shards.md.
-	baseLevelBytes, levelMultiplier = 1 << 20, 8
+	minBaseLevelBytes, levelMultiplier = 1 << 20, 8
+	// The base level also needs room for each replica. A checkpoint that overlaps nothing there
+	// is ingested below level 0, and is then compacted alone instead of with five others.
+	baseLevelBytesPerReplica, maxBaseLevelBytes = 128 << 10, 16 << 20
 
 	checkpointCategory vfs.DiskWriteCategory = "checkpoint"
 	importCategory     vfs.DiskWriteCategory = "import"
@@ -61,7 +64,7 @@ func (s *Store) makePebbleOptions(fileSystem vfs.FS) *pebble.Options {
 		L0CompactionThreshold:      2 * compactionDepth,
 		L0StopWritesThreshold:      1000,
 		L0CompactionFileThreshold:  6000,
-		LBaseMaxBytes:              baseLevelBytes,
+		LBaseMaxBytes:              min(max(int64(s.options.ReplicaCount)*baseLevelBytesPerReplica, minBaseLevelBytes), maxBaseLevelBytes),
 		CompactionConcurrencyRange: s.getCompactionConcurrency,
 	}
 	// The sizes are for level 0, the base level and those below it. Small tables keep each compaction short.

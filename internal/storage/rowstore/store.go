@@ -39,6 +39,8 @@ type Options struct {
 	PredatesValueFiles func(metadata []byte) bool
 	// CacheBytes bounds the row caches, key indexes and block cache. Memory is allocated on demand.
 	CacheBytes int64
+	// ReplicaCount is about the number of replicas that the node will have. It only tunes the compactions.
+	ReplicaCount int
 	// MaxLogBytes is the limit of the Raft log that holds the writes until their checkpoint, or 0 for none. It scales the debt.
 	MaxLogBytes int64
 	Logger      *slog.Logger
