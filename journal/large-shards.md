@@ -79,8 +79,10 @@ The multiplier is 8, because each further level costs a small store a rewrite or
 The total did not rise because the [metadata mirror](metadata-mirror.md) is gone, which listed all tables after each checkpoint.
 
 **Wrong guess:** that this settled the cost of a commit. Five nodes on 32 cores, with a million documents in 400 shards, took 269-289 µs before and 312-320 after, in three alternating runs; small rows took 91-94 and 92-93.
-They also wrote 6% more. Each checkpoint overwrote half of such a shard, and the new allowance for garbage made it relocate values that were about to die. A shard now tolerates an excess of 3 MiB.
-That fix is not confirmed on a quiet machine. Two pairs of runs on a busy one gave 223 and 194 µs before, and 192 and 237 after; 7% more bytes are still written.
+They also wrote 6% more. Relocations were blamed first, but tolerating 3 MiB of garbage per shard left the bytes unchanged and took `documents-1M` to 1,272 MiB; 1 MiB is kept.
+A profile then showed compactions at 5% of the CPU time, where the old store had not yet run any. With many shards, the base level was always empty, so checkpoints were ingested into it, and compacted one at a time.
+It now has 128 KiB for each replica, up to 16 MiB. That took `documents-1M` from 24 to 6.1 bytes of compaction per write, against 4.7 with the old store. The five nodes were not measured again.
+By arithmetic, one busy shard of 25 million rows among 128 or more replicas now takes about 0.95 KB per row.
 
 **A bug of the small base level.** Pebble divides the score of level 0 by the fill of the next level. The writes of a damaged shard cannot pass its damaged table, and filled the base level ten times over, so no shard was compacted.
 Deep groups are now compacted manually while a compaction is suspended (`TestWritesToADamagedShardStarveNoCompaction`).

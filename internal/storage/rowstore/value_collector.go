@@ -35,8 +35,8 @@ const (
 	// maxRelocationWindowBytes bounds the memory of a step.
 	maxRelocationWindowBytes = 32 << 20
 
-	// toleratedExcessBytes is about three checkpoints. The values of a smaller shard are soon overwritten, so moving them only costs CPU time.
-	toleratedExcessBytes = 3 << 20
+	// toleratedExcessBytes is about one checkpoint. The values of a smaller shard are soon overwritten, so moving them only costs CPU time.
+	toleratedExcessBytes = 1 << 20
 
 	// If the tables are over maxInlineRatio times the large values, lookups cost less than a scan.
 	maxInlineRatio = 4
