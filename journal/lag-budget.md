@@ -41,12 +41,12 @@ In the simulator, with five nodes at two thirds of their disks' capacity:
 | Each link in turn has 30 Mbit/s for 400 ms | About 300 txn/s: lock requests and replies cross that link too |
 | Three times the capacity is offered | Mean lag of the worst node 0.2-0.5 s; nothing is retained on disk |
 
-On five real processes with disks of 16 MiB/s, on six cores (one run each, before the change for the busy host):
+On five real processes with disks of 16 MiB/s, on six cores (three alternating runs for the first two rows; one for the others, before the change for the busy host):
 
 | Case | Before | After |
 |---|---|---|
-| 3,000 txn/s; each second, the next node is stopped for 250 ms: p90; p99 | 88; 297 ms | 25; 255 ms |
-| Closed loop | 5,100/s | 5,200/s |
+| 3,000 txn/s; each second, the next node is stopped for 250 ms: p90; p99 | 35-49; 268-298 ms | 17-20; 237-241 ms |
+| Closed loop: rate; p50; p99 | 5,110-5,220/s; 26-36; 719-903 ms | 5,160-5,310/s; 46-61; 610-638 ms |
 | Closed loop with those stops | 4,430/s | 4,430/s |
 | Closed loop; one disk has half the speed, and is not avoided | 2,930/s | 3,190/s |
 

@@ -28,6 +28,9 @@ Three nodes on one machine, with 240 shards for the restarts and 4 for the copy.
 | Shard of 4 GB; 360 MB missed | A copy | 1.03 (372 MB), within 5 s of the start |
 | 4,000 txn/s during the rebuild of a 1 GB shard, on disks of 25 MiB/s | 49% | 99.9%, with 562 MB copied in 30 s |
 
+Once the emulated disk also charged reads, and the codec had changed, the same rebuild kept 99% but stored only 156-189 MB in 30 s. Reading the next chunk
+while one is sent raised that to 211 MB (one run). Which of the two capped disks limits it was not isolated.
+
 A node that is killed for 14 s under 7,000 txn/s of 4 KB rows, with five nodes and 400 shards on six cores (`scripts/measure-lag.sh restart`, two alternating runs).
 The later build also has the [lag budget](lag-budget.md), and other changes of the same period.
 

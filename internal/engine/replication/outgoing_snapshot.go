@@ -20,7 +20,7 @@ type snapshotPhase uint8
 const (
 	snapshotQueued snapshotPhase = iota
 	snapshotAwaitingReply
-	snapshotReading // the export must stay open until the read completes
+	snapshotReading // the receiver waits for the export
 	snapshotClosed
 )
 
@@ -42,6 +42,15 @@ type outgoingSnapshot struct {
 	// unsent is the rest of the metadata or of a chunk of export. Its end has unsentType.
 	unsent     []byte
 	unsentType chunkType
+	// next is read while unsent is transferred, so that both disks work at once. The export must stay open while isReading.
+	next      *exportedChunk
+	isReading bool
+}
+
+type exportedChunk struct {
+	data   []byte
+	isLast bool
+	err    error
 }
 
 func (t *outgoingSnapshot) runTick() {
@@ -120,31 +129,41 @@ func (t *outgoingSnapshot) readNextChunk() {
 		t.index, t.unsent, t.unsentType = source.log.applied.Index, source.saveMachine(source.log.applied, source.log.membership), chunkMetadata
 		t.export = source.rows.OpenExport()
 	}
-	if len(t.unsent) > 0 {
-		t.sendUnsent()
-		return
-	}
-	t.phase = snapshotReading
-	t.export.ReadChunk(func(data []byte, isLast bool, err error) {
-		if t.phase == snapshotClosed {
-			t.export.Close()
-			return
-		}
-		t.phase = snapshotAwaitingReply
-		if err != nil {
+	if len(t.unsent) == 0 && t.next != nil {
+		next := t.next
+		if next.err != nil {
 			t.sender.finish(t)
 			return
 		}
-		if t.unsent, t.unsentType = data, chunkRows; isLast {
+		if t.unsent, t.unsentType, t.next = next.data, chunkRows, nil; next.isLast {
 			t.unsentType = chunkLastRows
 		}
+	}
+	if t.next == nil && !t.isReading && t.unsentType != chunkLastRows {
+		t.isReading = true
+		t.export.ReadChunk(t.handleRead)
+	}
+	if len(t.unsent) > 0 {
 		t.sendUnsent()
-	})
+	} else {
+		t.phase = snapshotReading
+	}
+}
+
+func (t *outgoingSnapshot) handleRead(data []byte, isLast bool, err error) {
+	t.isReading, t.next = false, &exportedChunk{data, isLast, err}
+	switch t.phase {
+	case snapshotClosed:
+		t.export.Close()
+	case snapshotReading:
+		t.readNextChunk()
+	case snapshotQueued, snapshotAwaitingReply:
+	}
 }
 
 func (t *outgoingSnapshot) close() {
 	assertInvariant(t.phase != snapshotClosed, "a snapshot is closed once")
-	if t.export != nil && t.phase != snapshotReading {
+	if t.export != nil && !t.isReading {
 		t.export.Close()
 	}
 	t.phase = snapshotClosed
