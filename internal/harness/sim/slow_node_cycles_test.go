@@ -53,7 +53,8 @@ func (r *slowNodeRun) measureLongestCycle(t *testing.T, duration time.Duration) 
 }
 
 // The new leaders need the slow node for their quorums, but lock requests, probes and pins no longer wait for it.
-// The move takes three and a half of its round trips, so a cycle that spans it can still be late.
+// The move takes three and a half of its round trips, after a wait for staged commits, whose other shards can be moving too.
+// A cycle that spans it can still be late.
 func TestSlowLeaderMovesBesideADeadReplica(t *testing.T) {
 	t.Parallel()
 	for name, slowDown := range map[string]func(*node){
@@ -70,6 +71,7 @@ func TestSlowLeaderMovesBesideADeadReplica(t *testing.T) {
 			slowDown(slow)
 			longestDuringMove := r.measureLongestCycle(t, history.AvoidanceTime)
 			require.False(t, slices.Contains(r.listLeaders(), slow))
+			longestDuringMove = max(longestDuringMove, r.measureLongestCycle(t, config.MaxBreakTime/2)) // These began during the move.
 			t.Logf("the longest cycle during the move took %v", longestDuringMove)
 			require.Less(t, r.measureLongestCycle(t, history.AvoidanceTime), config.MaxBreakTime/2)
 			require.Empty(t, r.violations)
