@@ -10,4 +10,9 @@
 
 **Cost.** Locks that nobody resumes stay for `timers.coordinator` after a quick restart too.
 
-**Test.** `TestLocksOutlastAnImmediateRestartOfTheirCoordinator`.
+**A later correction.** That time first began with a shard's first query, the locks stayed until the next sweep, and a blocker of an earlier incarnation always counted as open.
+So they lasted up to 3 s, and the simulator found no-wait calls that conflicted with an ended transaction over 2 s after the restart. The time now runs from the start of the process,
+and at its end the coordinator answers each shard's last query again. Fixing only the answer about a blocker would not suffice, because a no-wait call waits just 260 ms for a release.
+The cost: after a stop of all nodes, the election counts toward that time, so a client has less of it to resume a prepared commit.
+
+**Tests.** `TestLocksOutlastAnImmediateRestartOfTheirCoordinator` and `TestLocksOfARestartedCoordinatorEndAtItsTimeout`.

@@ -61,7 +61,7 @@ type Coordinator struct {
 	maxAges      MaxAges // at the last check
 	detection    wire.DetectionTraffic
 	sessionCount uint64
-	// predecessorExpiry is 0 until a shard has asked about an earlier incarnation. See handleLivenessQuery.
+	// predecessorExpiry is timers.coordinator after the start of this incarnation. See handleLivenessQuery.
 	predecessorExpiry time.Duration
 	// commitBacklogBytes is commitBacklog.loopByteCount, and bulkBacklogBytes that of the bulk inputs.
 	commitBacklogBytes, bulkBacklogBytes int
@@ -99,6 +99,7 @@ func New(options Options) *Coordinator {
 			context: context, routes: routes,
 			byQuery: map[model.Timestamp]*outcomeLookup{}, scans: map[model.TxnID]*outcomeLookup{},
 		},
+		predecessorExpiry: context.Now() + options.Cluster.Timers.Coordinator,
 	}
 	c.pipelines = pipelineDriver{txns: txns, locks: &c.locks, commits: &c.commits}
 	c.locks.pipelines, c.commits.onPreparedAhead = &c.pipelines, c.pipelines.finishPrepare

@@ -17,7 +17,7 @@ func init() {
 		c.locks.handleRepeatRequest(message)
 	})
 	setHandler(func(c *Coordinator, from model.NodeID, query *wire.BlockerQuery) {
-		c.Context.Send(from, wire.Route(query.Shard), c.txns.answerBlockerQuery(query))
+		c.Context.Send(from, wire.Route(query.Shard), c.answerBlockerQuery(query))
 	})
 }
 

@@ -1,19 +1,20 @@
 package coordinator
 
 import (
-	"cmp"
-
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/liveness"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 // handleLivenessQuery leaves the clients of an earlier incarnation timers.coordinator to resume, however soon the node restarts (P9).
+// It answers a shard's last query in that time again at predecessorExpiry, so that the locks do not stay until the next sweep.
 func (c *Coordinator) handleLivenessQuery(from model.NodeID, query *wire.LivenessQuery) {
 	c.abortLookedUpTxns(query)
 	reply := c.txns.answerLivenessQuery(query)
-	if reply.IsFromSuccessor && !query.RequestsAbort {
-		c.predecessorExpiry = cmp.Or(c.predecessorExpiry, c.Context.Now()+c.Cluster.Timers.Coordinator)
-		reply.MayBeResumed = c.Context.Now() < c.predecessorExpiry
+	remaining := c.predecessorExpiry - c.Context.Now()
+	reply.MayBeResumed = reply.IsFromSuccessor && !query.RequestsAbort && remaining > 0
+	if reply.MayBeResumed && remaining <= c.Cluster.Timers.Coordinator/liveness.SweepsPerTimeout {
+		c.Context.Schedule(remaining, func() { c.handleLivenessQuery(from, query) })
 	}
 	c.Context.Send(from, wire.Route(query.Shard), reply)
 }
@@ -34,13 +35,13 @@ func (c *Coordinator) answerLivenessPing(from model.NodeID, ping *wire.LivenessP
 }
 
 // answerBlockerQuery counts a withdrawing transaction as ended, because a client that cancels does not wait for the reply.
-func (t *txnTable) answerBlockerQuery(query *wire.BlockerQuery) *wire.BlockerReply {
-	txn := t.find(query.Blocker)
-	if txn != nil && txn.client.isReplaced || txn == nil && t.replaced.contains(query.Blocker) {
+func (c *Coordinator) answerBlockerQuery(query *wire.BlockerQuery) *wire.BlockerReply {
+	txn := c.txns.find(query.Blocker)
+	if txn != nil && txn.client.isReplaced || txn == nil && c.txns.replaced.contains(query.Blocker) {
 		return &wire.BlockerReply{Blocked: query.Blocked, Blocker: query.Blocker, HasSuccessor: true}
 	}
 	// No release is then on its way.
-	mayBeResumed := txn == nil && !query.IsResumed && query.Blocker.Coordinator != t.coordinatorID
+	mayBeResumed := txn == nil && !query.IsResumed && query.Blocker.Coordinator != c.txns.coordinatorID && c.Context.Now() < c.predecessorExpiry
 	return &wire.BlockerReply{Blocked: query.Blocked, Blocker: query.Blocker, IsOpen: mayBeResumed || txn != nil && !txn.lifecycle.isWithdrawing()}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -51,4 +52,36 @@ func TestPreparedCallOutlastsAnImmediateRestartOfItsCoordinator(t *testing.T) {
 		require.Len(s.t, s.locks.tables[0].grants, 1)
 		caller.end(model.OutcomeLockLost)
 	})
+}
+
+// The delay varies the phase of the sweeps. The prepared call also needs the answer of its primary, which has a lock of its own.
+func TestLocksOfARestartedCoordinatorEndAtItsTimeout(t *testing.T) {
+	t.Parallel()
+	for name, beginHolder := range map[string]func(*script) *attempt{
+		"idle": func(s *script) *attempt { return s.beginHolding(0, exclusive, "{0}a") },
+		"prepared": func(s *script) *attempt {
+			replies := s.withholdMessages(4, coordinatorNode, "LockReply")
+			defer replies.removeInterceptor()
+			caller, request := s.beginPreparedAhead()
+			request.deliverMessages()
+			replies.waitForMessages(1)
+			return caller
+		},
+	} {
+		for _, delay := range []time.Duration{0, 170 * time.Millisecond, 340 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, "/", delay), func(t *testing.T) {
+				runScript(t, func(s *script) {
+					s.runFor(delay)
+					holder := beginHolder(s)
+					holder.connection.isClosed = true
+					s.startFault((*faultInjector).crashNode, coordinatorNode)()
+					holder.end(model.OutcomeLockLost)
+					s.runFor(s.cluster.Timers.Coordinator - settleTime)
+					require.Len(s.t, s.locks.tables[0].grants, 1)
+					s.runFor(settleTime)
+					s.requireOutcome(model.OutcomeCommitted, s.beginNoWait("{0}a"))
+				})
+			})
+		}
+	}
 }
