@@ -24,6 +24,11 @@ func (s *Status) addClusterVersion(results []nodeResult[admin.NodeReport]) {
 			}
 		}
 	}
+	for _, state := range states { // After an interrupted finalization, the next handshakes pass its first round on.
+		if state.Prepared <= reference.Highest {
+			reference.Prepared = max(reference.Prepared, state.Prepared)
+		}
+	}
 	s.ClusterVersion = reference.GetActive()
 	if mismatched := selectNodes(states, func(state clusterversion.State) bool { return reference.CheckPeer(state) != nil }); len(mismatched) > 0 {
 		state := states[mismatched[0]]
