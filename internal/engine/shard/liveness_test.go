@@ -132,6 +132,17 @@ func TestAuditFollowsEachPossibleLossOfARelease(t *testing.T) {
 	}
 }
 
+func TestAuditWithoutACauseRunsOncePerPeriod(t *testing.T) {
+	lockTable := openTestTable()
+	id := beginRemoteTxn(lockTable).Wait.Txn
+	for range 3*routineAuditSweeps - 1 {
+		runSweeps(lockTable, 1)
+		lockTable.replica.set.handlePong(&wire.LivenessPong{Coordinator: testCoordinator})
+	}
+	_, queries := takeLivenessMessages(t, lockTable)
+	require.Equal(t, [][]model.TxnID{{id}, {id}}, queries)
+}
+
 func TestEndNoticeCausesAnAuditOfOneTransaction(t *testing.T) {
 	h := newProtocolHarness(t)
 	beginRemoteTxn(h.replica.table)

@@ -27,10 +27,14 @@ func findScriptViolation(t *testing.T, bug seededbug.Bug, body func(*script)) Re
 				body(s)
 			})
 		}
+		result := runWith(bug)
+		if len(result.Violations) == 0 {
+			continue
+		}
+		t.Logf("seed %d: the oracle reports %s", seed, result.Violations[0].Promise)
+		require.NoError(t, new(runWith("")).Err())
 		// A script that has missed its interleaving may leave a node down, which is no finding of bug.
-		if result := runWith(bug); len(result.Violations) > 0 && result.Violations[0].Promise != Liveness {
-			t.Logf("seed %d: the oracle reports %s", seed, result.Violations[0].Promise)
-			require.NoError(t, new(runWith("")).Err())
+		if result.Violations[0].Promise != Liveness {
 			return result
 		}
 	}
