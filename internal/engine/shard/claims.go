@@ -40,6 +40,8 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 			k.sendReply(claim, wire.ClaimReply{Status: wire.ClaimReplaced})
 		} else if k.txns.find(claim.Txn) != nil {
 			k.txns.held.holdMessage(claim.Txn, makeOwnMessage(k.env.context, k.env.shard, claim))
+		} else if blocked := k.blocked.findTxn(claim.Txn); blocked != nil {
+			blocked.claims = append(blocked.claims, claim)
 		}
 		return
 	}
