@@ -70,6 +70,9 @@ After a `SIGKILL` of the first node at that rate, no call failed or was retried,
 - **That first in, first out is enough for two self-compatible modes.** A reader behind the first queued increment missed the readers' turn, and waited for two more.
 - **That a return is invisible to the coordinator.** A resume could adopt a shard whose only lock was then returned. A later fence request found no lock there, and ended a healthy transaction.
   The simulator found that in one of 600 runs; the model has no list of held shards.
+- **That every claimed reservation was still pending.** The vote for a failed condition ends one without a log entry. Of two exclusive claims of a row only one succeeds, but two
+  increments are compatible, so a resume then withdrew 7 and another call 6 from a balance of 10. A review of the ways in which a reservation ends found that; random runs
+  had not, and the model has no call that fails on another row. Such a claim now restores only the lock.
 
 ## What stands in the way
 

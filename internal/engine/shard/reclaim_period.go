@@ -203,7 +203,7 @@ func (p *reclaimPeriod) restoreGrants(txn *transaction, claim *wire.Claim) {
 		if held := p.locks.FindGrant(txn, []byte(claimed.Key)); held != nil {
 			held.Mode = held.Mode.Combine(claimed.Mode)
 		} else if grant := p.locks.Restore(txn, claimed.Key, claimed.Mode, uint32(index+1)); claimed.Mode == model.Increment {
-			restoreReservation(p.accounts, grant, *claimed.Change, true)
+			restoreReservation(p.accounts, grant, *claimed.Change, !claim.MayHaveVoted) // A vote needs no reservation, and a resume is tested again.
 		}
 	}
 	for _, grant := range txn.Grants {

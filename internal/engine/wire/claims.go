@@ -51,6 +51,8 @@ type Claim struct {
 	CallTime model.Timestamp
 	// IsCommitting means that the previous epoch may have released Grants for a commit request.
 	IsCommitting bool
+	// MayHaveVoted means that this request had no writes. The previous epoch may then have given the amounts of its increments to others.
+	MayHaveVoted bool
 	// MayHaveCommitted means that this shard is the primary, and may have received the commit request.
 	MayHaveCommitted bool
 	// MayRepeatSteps means that Owner, or a later one, may run a pipelined call again that has already run in part.
@@ -101,6 +103,7 @@ func (m *Claim) Code(c *codec.Codec) {
 	codec.Bool(c, &m.MayBeVictim)
 	codec.Int(c, &m.CallTime)
 	codec.Bool(c, &m.IsCommitting)
+	codec.Bool(c, &m.MayHaveVoted)
 	codec.Bool(c, &m.MayHaveCommitted)
 	codec.Bool(c, &m.MayRepeatSteps)
 	codec.Bool(c, &m.IsResume)
