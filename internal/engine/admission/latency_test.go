@@ -51,14 +51,16 @@ func TestSmallTransactionsMayTakeLonger(t *testing.T) {
 	}
 }
 
-func TestUnusedWindowOfLargeTransactionsIsSmallWhileCoresAreLacking(t *testing.T) {
-	for _, lacksCores := range []bool{false, true} {
+func TestUnusedWindowOfLargeTransactionsIsSmall(t *testing.T) {
+	for lacksCores, maxSize := range map[bool]float64{false: 2 + maxHeadroomBytes/minInflatedBytes, true: 3} {
 		s := newTestServer()
 		s.lacksCores = lacksCores
 		for range 100 {
 			s.beginTxn("class", Request{}).ticket.ReportCall(0, minInflatedBytes)
 			s.advance(slotTimeout)
 		}
-		require.Equal(t, lacksCores, s.SelectLimiter("class", nil).window.size <= 3)
+		size := s.SelectLimiter("class", nil).window.size
+		require.LessOrEqual(t, size, maxSize)
+		require.Equal(t, lacksCores, size <= 3)
 	}
 }

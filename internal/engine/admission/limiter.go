@@ -21,6 +21,8 @@ const (
 	// A delayed transaction takes this memory besides its keys and values.
 	bytesPerTransaction, bytesPerDelayedRow = 1 << 10, 256
 	slotTimeSampleCount                     = 16
+	// maxHeadroomBytes bounds the keys and values of the transactions by which a window exceeds twice its use.
+	maxHeadroomBytes = 4 << 20
 	// A loop moves at most maxMovesPerPeriod delayed transactions to other limiters in each movePeriod.
 	maxMovesPerPeriod, movePeriod = 1024, time.Millisecond
 )
@@ -72,11 +74,16 @@ func (l *Limiter[T]) exceedsAddedLatency(limit time.Duration) bool {
 	return l.latency.getAddedLatency() > limit && l.slotCount*l.latency.meanBytes >= minInflatedBytes && l.controller.options.LacksCores()
 }
 
-// limitHeadroom keeps a burst of large transactions from starting at once on a node that lacks cores. Marks would need seconds to undo that.
+// limitHeadroom keeps a burst of large transactions from starting at once. Their values would fill the queues for seconds before the first mark took effect.
 func (l *Limiter[T]) limitHeadroom() {
-	if l.window.maxHeadroom = 0; l.latency.meanBytes > 0 && l.controller.options.LacksCores() {
-		l.window.maxHeadroom = max(minInflatedBytes/float64(l.latency.meanBytes), 1)
+	if l.window.maxHeadroom = 0; l.latency.meanBytes == 0 {
+		return
 	}
+	headroomBytes := float64(maxHeadroomBytes)
+	if l.controller.options.LacksCores() {
+		headroomBytes = minInflatedBytes
+	}
+	l.window.maxHeadroom = max(headroomBytes/float64(l.latency.meanBytes), 1)
 }
 
 func (l *Limiter[T]) growWindow() {
