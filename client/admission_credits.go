@@ -16,6 +16,11 @@ func (*creditOutput) GetTime() time.Duration { return time.Since(processStart) }
 // GetPlacement implements begincredit.Stream.
 func (o *creditOutput) GetPlacement() *pb.Placement { return o.placement.Load() }
 
+// HasCallback implements begincredit.Stream.
+func (o *creditOutput) HasCallback(handle uint64) bool {
+	return o.connection.pipelines.findHandleOwner(handle) != nil
+}
+
 // SendCall implements begincredit.Stream.
 func (o *creditOutput) SendCall(call *pb.Call) (isSent bool) {
 	s := (*stream)(o)

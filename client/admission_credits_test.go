@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// takeCredit uses the only credit of class until the result is waited for.
+// takeCredit uses the only AsyncTxn credit of class until the result is waited for.
 func takeCredit(t *testing.T, store *client.Client, class string) *asyncDriver {
 	holder := newAsyncDriver(t, store)
 	holder.Begin(client.TxnOptions{Class: class})
@@ -26,7 +27,7 @@ func TestFirstCallsStayInTheClientUntilTheApplicationHasAReply(t *testing.T) {
 	holder, queued, canceled := takeCredit(t, store, "flood"), takeCredit(t, store, "flood"), takeCredit(t, store, "flood")
 	canceled.Cancel()
 	require.ErrorIs(t, canceled.waitForResult(), client.ErrCanceled)
-	require.NoError(t, putRow(t.Context(), store, client.TxnOptions{Class: "bystander"}))
+	require.NoError(t, takeCredit(t, store, "bystander").waitForResult())
 	require.EqualValues(t, 2, node.beginCount.Load())
 
 	require.NoError(t, holder.waitForResult())
@@ -38,7 +39,10 @@ func TestQueuedCallReachesTheNodeBeforeItsLockTimeout(t *testing.T) {
 	t.Parallel()
 	store := connectToFakes(t, client.Options{}, &fakeNode{initialCreditCount: 1})
 	takeCredit(t, store, "burst")
-	require.NoError(t, store.Begin(client.TxnOptions{Class: "burst"}).Delete(t.Context(), "key", client.WithLockTimeout(300*time.Millisecond)))
+	queued := newAsyncDriver(t, store)
+	queued.Begin(client.TxnOptions{Class: "burst"})
+	queued.Lock([]string{"key"}, client.Exclusive, client.WithLockTimeout(300*time.Millisecond))
+	require.NoError(t, queued.waitForResult())
 }
 
 func TestQueuedPipelinedCallMovesWithoutALookup(t *testing.T) {
@@ -119,8 +123,8 @@ func TestBacklogFollowsItsLeaderToAnotherNode(t *testing.T) {
 		go func() { results <- store.Begin(client.TxnOptions{Class: "flood"}).Delete(t.Context(), "key") }()
 	}
 	leader.isAvoided.Store(false)
-	// A Txn may begin on the new leader, and one call of either kind has the credit.
-	for resultCount := 0; resultCount < 2*backlogCount-1; {
+	// A Txn may begin on the new leader, and one call of each kind has a credit.
+	for resultCount := 0; resultCount < 2*backlogCount-2; {
 		select {
 		case callback := <-callbacks:
 			callback()
@@ -129,4 +133,14 @@ func TestBacklogFollowsItsLeaderToAnotherNode(t *testing.T) {
 			resultCount++
 		}
 	}
+}
+
+// A callback may wait for a Txn, so the replies that later callbacks would take must not hold that Txn's credit.
+func TestTxnDoesNotWaitForTheCallbacksOfAPipeline(t *testing.T) {
+	t.Parallel()
+	store := connectToFakes(t, client.Options{}, &fakeNode{initialCreditCount: 1})
+	takeCredit(t, store, "shared")
+	ctx, cancel := context.WithCancel(t.Context()) // A deadline would send the call without a credit.
+	defer time.AfterFunc(10*time.Second, cancel).Stop()
+	require.NoError(t, putRow(ctx, store, client.TxnOptions{Class: "shared"}))
 }

@@ -94,6 +94,19 @@ On twelve machines with 2-60% steal time, clients held a backlog while the loops
 | Growth by half per round, after two rounds without any capacity mark | The bystanders' p99 beside full disks rose from 84 ms to 180-250 ms. Rejected. |
 | **The same, only if a CPU is the bottleneck** | No clear change. It has not been measured on those machines. |
 
+## Bursts of large transactions
+
+An unused window had room for 160 transactions in the cluster, whatever their size. With rows of 1 MiB, that is 5 s of a full link, admitted before any mark.
+That room is now at most 4 MiB per loop. The case is `simulate load --limit link --row-bytes 1048576 --seconds 10 --deadline-ms 5000 --shards 50 --loops 4`.
+
+| Room | Seeds | Commits a second | Share of the measured capacity | Admitted p99 | Bystanders' p99 |
+|---|---|---|---|---|---|
+| 160 transactions | 1, 2, 3, 5, 6 | 28-33 | 82-110% | 8.4-11.4 s | 3.5-7.5 s |
+| 1 MiB per loop | 1, 2 | 31-37 | 93-118% | 9.3-9.9 s | 2.6-3.2 s |
+| **4 MiB per loop** | 1-6 | 29-35 | 89-110% | 7.0-9.6 s | 2.4-4.8 s |
+
+The gain in goodput is within the noise. Such a run has only 300 commits, and its rate rises when the first leaders move, so the measured capacity alone varies from 29 to 38.
+
 ## Still open
 
 - Gollard's rebookings get marks [that do not depend on the window](admission.md#marks-that-do-not-depend-on-the-window), so they fall behind once commits take 60-80 ms.

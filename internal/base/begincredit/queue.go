@@ -35,6 +35,9 @@ type Stream interface {
 	GetTime() time.Duration
 	// GetPlacement returns the node's latest one.
 	GetPlacement() *pb.Placement
+	// HasCallback reports whether the application takes the reply to handle in a callback. Such calls
+	// have separate credits, because a callback that waits for another call delays all later callbacks.
+	HasCallback(handle uint64) bool
 	// SendCall sends a call that was queued. If it returns false, the call ends as OVERLOADED.
 	SendCall(call *pb.Call) (isSent bool)
 	// DeliverReply answers a call that the node will never see. It must not call the Queue.
@@ -44,12 +47,17 @@ type Stream interface {
 // Queue has the credits and the backlog of one stream.
 type Queue struct {
 	stream  Stream
-	classes map[string]*class
+	classes map[classKey]*class
 	// sent has the calls that use a credit, and queued those that wait for one, by handle.
 	sent         map[uint64]sentCall
 	queued       map[uint64]*queuedCall
 	timers       timers.Queue
 	lastSequence uint64
+}
+
+type classKey struct {
+	name        string
+	hasCallback bool
 }
 
 type sentCall struct {
@@ -59,7 +67,7 @@ type sentCall struct {
 
 // NewQueue returns an empty Queue.
 func NewQueue(stream Stream) *Queue {
-	return &Queue{stream: stream, classes: map[string]*class{}, sent: map[uint64]sentCall{}, queued: map[uint64]*queuedCall{}}
+	return &Queue{stream: stream, classes: map[classKey]*class{}, sent: map[uint64]sentCall{}, queued: map[uint64]*queuedCall{}}
 }
 
 // InterceptCall must see each call of the stream. If it returns true, it has queued a copy of call or answered it.
@@ -77,7 +85,8 @@ func (q *Queue) InterceptCall(call *pb.Call) bool {
 	if call.UsesCredit = call.GetBegin() && call.GetResume() == nil && q.stream.GetPlacement().GetInitialCreditCount() > 0; !call.GetUsesCredit() {
 		return false
 	}
-	own := q.findOrAddClass(call.GetClass())
+	own := q.findOrAddClass(classKey{call.GetClass(), q.stream.HasCallback(call.GetHandle())})
+	own.general.expireCongestion(q.stream.GetTime())
 	selected := own.selectWindow(call, q.stream)
 	if len(own.general.backlog) > 0 { // Earlier calls for the same key may be there.
 		selected = &own.general
@@ -96,14 +105,14 @@ func (q *Queue) InterceptCall(call *pb.Call) bool {
 	return true
 }
 
-func (q *Queue) findOrAddClass(name string) *class {
-	found := q.classes[name]
+func (q *Queue) findOrAddClass(key classKey) *class {
+	found := q.classes[key]
 	if found == nil {
 		if len(q.classes)%maxIdleClassCount == 0 {
-			maps.DeleteFunc(q.classes, func(_ string, listed *class) bool { return listed.isIdle() })
+			maps.DeleteFunc(q.classes, func(_ classKey, listed *class) bool { return listed.isIdle() })
 		}
 		found = newClass(q.stream.GetPlacement().GetInitialCreditCount())
-		q.classes[name] = found
+		q.classes[key] = found
 	}
 	return found
 }
@@ -135,7 +144,7 @@ func (q *Queue) ReturnCredit(handle uint64, report *pb.AdmissionReport) {
 	if sent, isSent := q.sent[handle]; isSent {
 		delete(q.sent, handle)
 		if report != nil {
-			sent.window.applyReport(report, q.stream.GetTime()-sent.sendTime)
+			sent.window.applyReport(report, sent.sendTime, q.stream.GetTime())
 		}
 		sent.window.usedCount--
 		q.sendBacklog(sent.window)
@@ -258,8 +267,12 @@ func (q *Queue) ListBacklogs() (backlogs []*pb.ClassBacklog) {
 	if len(q.queued) == 0 {
 		return nil
 	}
-	for _, name := range slices.Sorted(maps.Keys(q.classes)) {
-		if count := q.classes[name].queuedCount; count > 0 && len(backlogs) < model.MaxBacklogClasses {
+	counts := map[string]int{}
+	for key, listed := range q.classes {
+		counts[key.name] += listed.queuedCount
+	}
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		if count := counts[name]; count > 0 && len(backlogs) < model.MaxBacklogClasses {
 			backlogs = append(backlogs, &pb.ClassBacklog{Class: name, CallCount: uint32(count)})
 		}
 	}

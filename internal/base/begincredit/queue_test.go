@@ -33,6 +33,8 @@ func (s *testStream) GetPlacement() *pb.Placement {
 	return &pb.Placement{ShardCount: 10, InitialCreditCount: testCreditCount}
 }
 
+func (*testStream) HasCallback(uint64) bool { return false }
+
 func (s *testStream) SendCall(call *pb.Call) bool {
 	s.sentCalls = append(s.sentCalls, call)
 	return true
@@ -156,7 +158,7 @@ func TestWaitForOneKeyOrShardDelaysOnlyTheCallsThatNameIt(t *testing.T) {
 			s.answerOldest(&pb.AdmissionReport{ServiceTimeUs: 1})
 		}
 		require.Empty(t, s.queued)
-		require.True(t, s.classes[""].isIdle())
+		require.True(t, s.classes[classKey{}].isIdle())
 	}
 }
 
@@ -221,4 +223,20 @@ func TestBacklogAndClassesAreBounded(t *testing.T) {
 		s.ReturnCredit(s.beginCall(&pb.Call{Class: fmt.Sprint(index)}), nil)
 	}
 	require.LessOrEqual(t, len(s.classes), maxIdleClassCount)
+}
+
+func TestBurstAfterAnIdlePeriodIsNotRefusedForEarlierCongestion(t *testing.T) {
+	s := newTestStream()
+	s.congestClass()
+	for len(s.sentCalls) > 0 {
+		s.answerOldest(&pb.AdmissionReport{MinDeadlineUs: 100_000})
+	}
+	s.advanceTime(time.Minute)
+	for range 100 {
+		s.beginCall(&pb.Call{NoWait: true})
+		s.beginCall(&pb.Call{DeadlineUs: 100_000})
+	}
+	s.advanceTime(time.Second)
+	require.Zero(t, len(s.replies))
+	require.Len(t, s.sentCalls, 200)
 }

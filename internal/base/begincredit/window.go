@@ -15,6 +15,8 @@ const (
 	outsideTolerance = 150 * time.Millisecond
 	// maxDecrease of a credit with each report halves a window in one round trip.
 	maxDecrease = 0.5
+	// congestionMemory is how long a node keeps a class congested after its last mark.
+	congestionMemory = time.Second
 	// maxScopeCount bounds the scoped windows of a class, each of which keeps at least one call in the node.
 	maxScopeCount = 1024
 )
@@ -91,8 +93,8 @@ type window struct {
 	size      float64
 	usedCount int
 	backlog   callHeap
-	// latency and minDeadline are those of the last report.
-	latency, minDeadline time.Duration
+	// reportTime, latency and minDeadline are those of the last report.
+	reportTime, latency, minDeadline time.Duration
 	// roundTrip is the least time that a call and its reply have spent outside the node.
 	roundTrip time.Duration
 }
@@ -100,6 +102,13 @@ type window struct {
 func (w *window) hasCredit() bool { return float64(w.usedCount+1) <= w.size }
 
 func (w *window) isCongested() bool { return w.minDeadline > 0 }
+
+// expireCongestion keeps an idle window, which gets no reports, from refusing a later burst.
+func (w *window) expireCongestion(now time.Duration) {
+	if w.usedCount == 0 && now-w.reportTime > congestionMemory {
+		w.minDeadline = 0
+	}
+}
 
 // resetIfIdle requires that the backlog is empty.
 func (w *window) resetIfIdle() {
@@ -112,9 +121,10 @@ func (w *window) resetIfIdle() {
 
 // applyReport moves the window toward the size at which its calls queue for targetDelay, as FAST TCP does. Queues in
 // the node, on the link and in this process all count. One more credit per round trip equalizes the streams of a node.
-func (w *window) applyReport(report *pb.AdmissionReport, latency time.Duration) {
+func (w *window) applyReport(report *pb.AdmissionReport, sendTime, now time.Duration) {
+	latency := now - sendTime
 	delay, serviceTime := convertLimit(report.GetDelayUs()), convertLimit(report.GetServiceTimeUs())
-	w.latency, w.minDeadline = max(latency, time.Microsecond), convertLimit(report.GetMinDeadlineUs())
+	w.reportTime, w.latency, w.minDeadline = now, max(latency, time.Microsecond), convertLimit(report.GetMinDeadlineUs())
 	// A window that is this small causes no queue outside the node, so it may learn a longer round trip.
 	outsideTime := max(latency-delay-serviceTime, 0)
 	if w.size <= w.class.initialSize || outsideTime < w.roundTrip {

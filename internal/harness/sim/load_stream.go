@@ -113,6 +113,9 @@ func (s *loadStream) GetTime() time.Duration { return s.loop.now }
 // GetPlacement implements begincredit.Stream.
 func (s *loadStream) GetPlacement() *pb.Placement { return s.placement }
 
+// HasCallback implements begincredit.Stream.
+func (*loadStream) HasCallback(uint64) bool { return true }
+
 // DeliverReply implements begincredit.Stream.
 func (s *loadStream) DeliverReply(reply *pb.Reply) {
 	s.passToClient(func() { s.receiveReply(reply, loadReply{outcome: model.Outcome(reply.GetOutcome())}) })
