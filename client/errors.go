@@ -90,11 +90,12 @@ func GetRetryAfter(err error) time.Duration {
 
 // CycleMember is one transaction of a cycle, and the row that it waited for.
 type CycleMember struct {
-	TxnID     string
-	Label     string
-	Priority  uint8
-	Shard     uint32
-	Key       string
+	TxnID    string
+	Label    string
+	Priority uint8
+	Shard    uint32
+	Key      string
+	// Exclusive is false for a wait in the shared or the increment mode.
 	Exclusive bool
 }
 
