@@ -13,7 +13,7 @@ type callerLimits struct {
 	// expiry, unless it is 0, is when a limit of the caller ends the pending call or the idle period.
 	// setState clears it after each, so that it cannot end a later one that has no limit (P9).
 	expiry time.Duration
-	// graceStart is the limit of the pending call, or the time of its cancel. It is valid while expiry is not 0.
+	// graceStart is the limit of the pending call or the idle period, or the time of the call's cancel. It is valid while expiry is not 0.
 	graceStart time.Duration
 	// deadline, unless it is 0, is when the caller will time out. It only affects the order of a queue.
 	deadline time.Duration
@@ -46,6 +46,6 @@ func (l *callerLimits) startCallPeriod(now time.Duration) { l.periodStart = now 
 func (l *callerLimits) startIdlePeriod(now time.Duration) {
 	l.periodStart = now
 	if l.idleTimeout > 0 {
-		l.expiry = now + l.idleTimeout
+		l.graceStart, l.expiry = now+l.idleTimeout, now+l.idleTimeout
 	}
 }

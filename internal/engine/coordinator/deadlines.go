@@ -33,6 +33,10 @@ func (c *Coordinator) expireIfDue(txn *transaction) {
 	case delay > checkInterval:
 		// This node was paused, so the client's next call may be in its socket.
 		txn.limits.setExpiry(c.Context.Now() + checkInterval)
+	case c.Context.Now() < txn.limits.graceStart+c.Context.OtherDelay:
+		// A call that arrived in time may still be in the loop's queue, whose share is small while messages are late.
+		txn.limits.setExpiry(txn.limits.graceStart + c.Context.OtherDelay)
+		c.scheduleExpiry(txn)
 	default:
 		detail := model.IdleTimeoutDetail + txn.limits.idleTimeout.String()
 		c.txns.fail(txn, ending{outcome: model.OutcomeCanceled, detail: detail})

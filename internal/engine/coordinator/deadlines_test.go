@@ -216,3 +216,16 @@ func TestAnsweredProbesDoNotExtendAnOverdueCall(t *testing.T) {
 	})
 	require.InDelta(t, testLimit+model.LimitGracePeriod, elapsed, float64(10*time.Millisecond))
 }
+
+func TestIdleTimeoutWaitsForTheCallsThatArrivedBeforeIt(t *testing.T) {
+	const idleTimeout = 400 * time.Millisecond
+	for _, queueDelay := range []time.Duration{0, 100 * time.Millisecond, time.Second} {
+		c, call := newTestCoordinator(), makeBeginCall("{0}key")
+		call.IdleTimeoutUs = uint64(idleTimeout.Microseconds())
+		txn := beginTestTxn(c, call)
+		grantRequest(c, txn)
+		c.Context.OtherDelay = queueDelay
+		require.InDelta(t, idleTimeout+queueDelay, advanceUntil(c, txn.lifecycle.hasEnded), float64(20*time.Millisecond), "queueDelay is %v", queueDelay)
+		require.Equal(t, model.OutcomeCanceled, txn.lifecycle.outcome)
+	}
+}
