@@ -159,5 +159,18 @@ Small objects probably cause most of the allocator's work, and the profile is fl
 - Below saturation, sockets, gRPC and schedulers take 40%. A grid of 2 ms recovers up to half of that, at a price in latency.
 - A value is compressed and written twice on each replica. A log that is also the value store would save a third of the bytes, and most of the checkpoints' time.
 - A commit of 1 MiB rows still allocates 20 times its values. No source has over 13%: the proposer's batch, pools that each collection empties, fragments and inboxes.
-- With `measure-overload.sh --seconds 6`, one run each, peak memory rose from 731 to 917 MiB with 1 KB rows and from 1,018 to 1,686 MiB with 1 MiB rows, where goodput was 75% of a higher capacity instead of 100%.
-  The pools' part in that is unknown.
+
+## Overload, before and after
+
+`measure-overload.sh --seconds 10` on 8 cores per case, 0fdc673b against d73028fe, three alternated runs. The later commit also has the
+new admission, log and row store, so the differences are not those of the pools alone. No run had a violation or a `LOCK_LOST`.
+
+| Case | Capacity, commits a second | Goodput | Bystanders' p99, ms | Peak memory, MiB | Runs that pass |
+|---|---|---|---|---|---|
+| `disks-writes-1048576B-200%` | 33-42 to 50-53 | 95-100% to **77-89%** | 149-471 to **326-1,046** | 899-923 to **1,860-2,023** | 3 to 2 |
+| `disks-writes-1000B-200%` | 9,500-10,600 to 11,200-11,300 | 123-148% to 121-129% | 69-182 to 144-197 | 633-803 to **1,129-1,354** | 3 to 3 |
+| `link-writes-65536B-500%` | 64-66 to 64-69 | 100-103% to **92-95%** | 402-417 to **584-629** | 331-346 to 329-347 | 3 to 3 |
+| `shard-writes-1000B-200%` | 8,200-9,300 to 9,300-9,600 | 104-119% to 150-170% | 86-115 to **199-240** | 491-568 to **767-885** | 0 to 1 |
+
+Capacity rose where disks limit it, and latency and memory under overload got worse. The last case fails because an avoided node returns.
+One heap profile of the first case had 1,379 MB: 750 MB of row cache, which its limit of 1 GiB bounds, and 368 MB of pooled buffers, in use or free.
