@@ -63,6 +63,8 @@ type classKey struct {
 type sentCall struct {
 	window   *window
 	sendTime time.Duration
+	// limitTime is when its lock timeout passes or it was canceled, or the largest Duration.
+	limitTime time.Duration
 }
 
 // NewQueue returns an empty Queue.
@@ -80,6 +82,12 @@ func (q *Queue) InterceptCall(call *pb.Call) bool {
 		}
 		q.endCall(queued, reply)
 		return true
+	}
+	if call.GetOperation() == pb.Operation_OPERATION_CANCEL {
+		if sent, isSent := q.sent[call.GetHandle()]; isSent {
+			sent.limitTime = q.stream.GetTime()
+			q.sent[call.GetHandle()] = sent
+		}
 	}
 	// A resumed transaction holds locks. AsyncTxn reuses the fields of a first call for its resume.
 	if call.UsesCredit = call.GetBegin() && call.GetResume() == nil && q.stream.GetPlacement().GetInitialCreditCount() > 0; !call.GetUsesCredit() {
@@ -119,7 +127,11 @@ func (q *Queue) findOrAddClass(key classKey) *class {
 
 func (q *Queue) takeCredit(w *window, call *pb.Call) {
 	w.usedCount++
-	q.sent[call.GetHandle()] = sentCall{w, q.stream.GetTime()}
+	sent := sentCall{window: w, sendTime: q.stream.GetTime(), limitTime: math.MaxInt64}
+	if call.GetNoWait() || call.GetTimeoutUs() != 0 {
+		sent.limitTime = sent.sendTime + convertLimit(call.GetTimeoutUs())
+	}
+	q.sent[call.GetHandle()] = sent
 }
 
 // HandleReply takes the reply to a first call once the application has it. A slow application thus begins fewer transactions.
@@ -128,8 +140,9 @@ func (q *Queue) HandleReply(reply *pb.Reply) {
 	if !isSent {
 		return
 	}
-	if w := sent.window; reply.GetOutcome() == pb.Outcome_OUTCOME_UNAVAILABLE && w.scope.isShard {
+	if w := sent.window; reply.GetOutcome() == pb.Outcome_OUTCOME_UNAVAILABLE && w.scope.isShard && q.stream.GetTime() < sent.limitTime {
 		// The calls that have waited for as long as this one share its outcome. Otherwise few would end in each timers.unavailable.
+		// A call that has reached its own limit shows nothing about theirs.
 		for _, queued := range slices.Clone(w.backlog) {
 			if queued.queueTime <= sent.sendTime {
 				q.endCall(queued, &pb.Reply{Outcome: reply.GetOutcome(), Detail: reply.GetDetail()})
@@ -172,7 +185,8 @@ func (q *Queue) HandleNotice(notice *pb.WaitNotice) {
 		if scoped := own.findOrAddWindow(waitScope); scoped != nil {
 			own.general.usedCount--
 			scoped.usedCount++
-			q.sent[notice.GetHandle()] = sentCall{scoped, sent.sendTime}
+			sent.window = scoped
+			q.sent[notice.GetHandle()] = sent
 			q.sendBacklog(&own.general)
 		}
 	}

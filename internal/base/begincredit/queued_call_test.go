@@ -70,3 +70,24 @@ func TestQueuedCallOfAnUnreachableShardEndsWithinTheUnavailableTimeout(t *testin
 		require.Equal(t, pb.Outcome_OUTCOME_UNAVAILABLE, s.replies[s.lastHandle].GetOutcome())
 	})
 }
+
+// Such a call ends as UNAVAILABLE during a short election, long before timers.unavailable.
+func TestBacklogOfAShardOutlastsACallThatEndsAtItsOwnLimit(t *testing.T) {
+	for name, limited := range map[string]*pb.Call{"lock timeout": {TimeoutUs: 100_000}, "no-wait": {NoWait: true}, "cancel": {}} {
+		s := newTestStream()
+		s.beginCalls(1, "{3}row")
+		s.HandleNotice(&pb.WaitNotice{Handle: 1, Cause: pb.WaitCause_WAIT_CAUSE_SHARD, Shard: 3})
+		isCanceled := name == "cancel"
+		limited.Keys = [][]byte{[]byte("{3}row")}
+		handle := s.beginCall(limited)
+		s.beginCalls(10, "{3}row")
+		if isCanceled {
+			s.ReturnCredit(1, nil)
+			require.False(t, s.InterceptCall(&pb.Call{Handle: handle, Operation: pb.Operation_OPERATION_CANCEL}))
+		}
+		s.advanceTime(300 * time.Millisecond)
+		require.Equal(t, handle, s.getLastSentHandle(), name)
+		s.HandleReply(&pb.Reply{Handle: handle, Outcome: pb.Outcome_OUTCOME_UNAVAILABLE})
+		require.Zero(t, len(s.replies), name)
+	}
+}
