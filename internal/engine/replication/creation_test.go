@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 func createAllShards(host *Host) {
@@ -36,5 +38,19 @@ func TestStartWithoutDisksCreatesNoShard(t *testing.T) {
 		}
 		c.requireConvergence()
 		require.Zero(t, c.sumStats().UncreatedReplicas)
+	}
+}
+
+// A voter that crashed before its first sync would look like a lost disk, and one real loss would then stop the shard.
+func TestFirstElectionWaitsForTheFirstSyncOfEachVoter(t *testing.T) {
+	for stalledID := model.NodeID(1); stalledID <= 3; stalledID++ {
+		c := newTestCluster(t, 1, 3, 1)
+		stalled := c.getNode(stalledID)
+		stalled.disk.log.SetStalled(true)
+		c.waitUntil(5*time.Second, func() bool { return stalled.host.findReplica(0).recovery.phase == recoveryComplete })
+		c.runFor(2 * time.Second)
+		require.Zero(t, c.sumStats().ElectionsWon, "node %d is stalled", stalledID)
+		stalled.disk.log.SetStalled(false)
+		c.requireConvergence()
 	}
 }

@@ -71,7 +71,7 @@ func (r *recovery) isDataLost() bool { return r.refusedTicks >= r.env.electionTi
 // canCampaign delays a group's first election until all its voters have durably joined. A voter
 // without any state in a group with entries has therefore lost its disk, and is not merely late.
 func (r *recovery) canCampaign() bool {
-	return r.phase == recoveryComplete && !r.witnesses.peers.isSuspended() && (!r.log.isEmpty() || r.witnesses.haveVotersRecovered())
+	return r.phase == recoveryComplete && !r.witnesses.peers.isSuspended() && (!r.log.isEmpty() || r.isDurablyComplete() && r.witnesses.haveVotersRecovered())
 }
 
 // canVoteFor reports whether a candidate whose log ends at last holds all that this replica may have lost.
