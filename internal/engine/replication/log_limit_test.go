@@ -69,6 +69,7 @@ func TestReplicaWithoutRowsKeepsTheEntriesThatAMemberLacks(t *testing.T) {
 	c.isolateNode(lagging.id)
 	c.runFor(15 * time.Second)
 	require.Greater(t, follower.getFirstStatus().LastIndex, lastIndex+100)
+	c.restartAfter(keepDisk, follower.id) // Entries that are only in its memory do not count.
 	require.LessOrEqual(t, follower.host.findReplica(0).log.retained.GetBaseIndex(), lastIndex)
 }
 
