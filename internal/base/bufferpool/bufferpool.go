@@ -16,9 +16,12 @@ const (
 	minPooledBytes = 64
 	// Each doubling of the size has 1 << subclassBits classes, so a buffer exceeds its request by at most a quarter.
 	subclassBits = 2
-	// poisonByte fills released buffers in tests, so that a later use of one gives a wrong result at once.
+	// poisonByte fills released buffers if isPoisoning is set, so that a later use of one gives a wrong result at once.
 	poisonByte = 0xDB
 )
+
+// isPoisoning is set in tests, and by the build tag poison.
+var isPoisoning = testing.Testing()
 
 // pools has the first bytes of the buffers of each class. Unlike a slice, a pointer fits in an interface without an allocation.
 var pools [bits.UintSize << subclassBits]sync.Pool
@@ -79,7 +82,7 @@ func Release(buffer []byte) {
 	if cap(buffer) < minPooledBytes {
 		return
 	}
-	if testing.Testing() {
+	if isPoisoning {
 		poisonBuffer(buffer[:cap(buffer)])
 	}
 	pools[findClass(cap(buffer))].Put(unsafe.SliceData(buffer))
