@@ -51,6 +51,12 @@ With 1 s between faults, some kills lost up to 31%, with and without hot rows. T
 four of its five shards close at once. The fifth had staged commits, and closed 1.85 s later. The wait is for votes and commits that
 each cross the slow link, from shards that can be moving themselves. One or two of eight seeds show it, before and after that change.
 
-The test now counts the cycles that end in the second after the move as spanning it, which the known issue covers; before, they
-counted as later cycles. Nothing was fixed. Aborting the staged commits would end transactions that are only slow, and not staging at
-long round trips would give up their gain where it is largest. The fix is an image that carries staged commits and their readers.
+It is not fixed. The test's bound of 1 s for the three seconds after the move is now an expected failure, and it also checks the three after those.
+Commit d73028fe had shifted that interval by a second instead, which hid the delay, and is undone.
+
+| Option | Result |
+|---|---|
+| Abort the staged commits | It would end transactions that are only slow. |
+| Do not stage at long round trips | It would give up their gain where it is largest. |
+| Do not stage once the node's score is over its limit | Not tried. The score rises only a few ticks before the node is avoided. |
+| An image that carries staged commits and their readers | The likely fix. Not built. |

@@ -71,10 +71,16 @@ func TestSlowLeaderMovesBesideADeadReplica(t *testing.T) {
 			slowDown(slow)
 			longestDuringMove := r.measureLongestCycle(t, history.AvoidanceTime)
 			require.False(t, slices.Contains(r.listLeaders(), slow))
-			longestDuringMove = max(longestDuringMove, r.measureLongestCycle(t, config.MaxBreakTime/2)) // These began during the move.
 			t.Logf("the longest cycle during the move took %v", longestDuringMove)
+			longestAfterMove := r.measureLongestCycle(t, history.AvoidanceTime)
 			require.Less(t, r.measureLongestCycle(t, history.AvoidanceTime), config.MaxBreakTime/2)
 			require.Empty(t, r.violations)
+			if name == "round trip" {
+				knownissue.ExpectIntermittentFailure(t, "staged commits delay the move of a slow leader", func(t require.TestingT) {
+					require.Less(t, longestAfterMove, config.MaxBreakTime/2)
+				})
+			}
+			require.Less(t, longestAfterMove, config.MaxBreakTime/2)
 			knownissue.ExpectIntermittentFailure(t, "a cycle that spans the move of a slow leader is late", func(t require.TestingT) {
 				require.Less(t, longestDuringMove, config.MaxBreakTime)
 			})
