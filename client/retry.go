@@ -56,7 +56,7 @@ func (c *Client) RunTransaction(ctx context.Context, options TxnOptions, body fu
 		if !txn.shouldRetry() {
 			return err
 		}
-		if isRetried, waitErr := schedule.waitForRetry(ctx, txn.err); !isRetried {
+		if isRetried, waitErr := schedule.waitForRetry(ctx, c.pool.ctx.Done(), txn.err); !isRetried {
 			return cmp.Or(waitErr, err)
 		}
 		if errors.Is(txn.err, ErrDeadlock) {
@@ -79,8 +79,8 @@ type retrySchedule struct {
 	isCharged bool
 }
 
-// waitForRetry waits until the attempt that ended with cause may be retried, or none remains.
-func (s *retrySchedule) waitForRetry(ctx context.Context, cause error) (isRetried bool, err error) {
+// waitForRetry waits until the attempt that ended with cause may be retried, or none remains. It returns ErrClosed once closed is ready.
+func (s *retrySchedule) waitForRetry(ctx context.Context, closed <-chan struct{}, cause error) (isRetried bool, err error) {
 	// One failed node ends many transactions at once, and each victim lets another transaction
 	// proceed. Neither is a sign of overload.
 	isExempt := errors.Is(cause, ErrDeadlock) || isFault(cause) && !s.hasRetriedFault
@@ -93,7 +93,7 @@ func (s *retrySchedule) waitForRetry(ctx context.Context, cause error) (isRetrie
 	hint := rand.N(min(GetRetryAfter(cause), maxRetryAfter) + 1)
 	for ; ; hint = 0 {
 		s.backoffCount++
-		if err := sleep(ctx, max(hint, drawBackoff(chooseBackoff(cause), s.backoffCount))); err != nil {
+		if err := sleep(ctx, closed, max(hint, drawBackoff(chooseBackoff(cause), s.backoffCount))); err != nil {
 			return false, err
 		}
 		if isExempt || s.budget.ChargeRetry() {
@@ -117,14 +117,16 @@ func drawBackoff(firstDelay time.Duration, attempt int) time.Duration {
 }
 
 func waitForBackoff(ctx context.Context, firstDelay time.Duration, attempt int) error {
-	return sleep(ctx, drawBackoff(firstDelay, attempt))
+	return sleep(ctx, nil, drawBackoff(firstDelay, attempt))
 }
 
-func sleep(ctx context.Context, duration time.Duration) error {
+func sleep(ctx context.Context, closed <-chan struct{}, duration time.Duration) error {
 	select {
 	case <-time.After(duration):
 		return nil
 	case <-ctx.Done():
 		return makeContextError(ctx)
+	case <-closed:
+		return ErrClosed
 	}
 }

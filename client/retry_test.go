@@ -107,3 +107,19 @@ func TestContextErrorOfTheBodyDoesNotHideAnUnknownOutcome(t *testing.T) {
 	})
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 }
+
+// The retry budget alone would end 10 of those calls a second.
+func TestCloseEndsTheCallsThatWaitForARetry(t *testing.T) {
+	const callCount = 1000
+	node := newNodeWithOutcome(pb.Operation_OPERATION_LOCK_EXCLUSIVE, pb.Outcome_OUTCOME_OVERLOADED)
+	store, results := connectToFakes(t, client.Options{}, node), make(chan error, callCount)
+	for range callCount {
+		go func() { results <- putRow(t.Context(), store, client.TxnOptions{MaxAttempts: 1000}) }()
+	}
+	require.Eventually(t, func() bool { return node.beginCount.Load() >= callCount }, time.Minute, time.Millisecond)
+	store.Close()
+	require.Eventually(t, func() bool { return len(results) == callCount }, 20*time.Second, time.Millisecond)
+	for range callCount {
+		require.ErrorIs(t, <-results, client.ErrClosed)
+	}
+}
