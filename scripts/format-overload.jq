@@ -26,11 +26,12 @@ $chaos[0].load.server as $server
 | ([$node_logs | scan("node is no longer slow")] | length) as $return_count
 # The nodes count the moves of the balancer, and those from a slow node, as elections too.
 | ([$node_logs | scan("election started.*cause=(?:leader_silent|step_down)")] | length) as $election_count
+| (if $has_slow_node then 0 else [$node_logs | scan("node is slow.*avoided=true")] | length end) as $false_avoidance_count
 | compute_recovery_seconds as $recovery_seconds
 # A final read of the flood's rows would disturb the recovery.
 | ($report.unverified | map(select(.message | endswith("never read back") | not)) | length) as $unverified_count
 | [
-    if $chaos[0].ok and $load.ok and ($report.violations | length) + $unverified_count + $election_count + $lock_lost_count == 0
+    if $chaos[0].ok and $load.ok and ($report.violations | length) + $unverified_count + $election_count + $false_avoidance_count + $lock_lost_count == 0
       and $memory_mib <= $max_memory_mib and $log_mib <= $raft_log_mib and $recovery_seconds <= 5 and $return_count == 0
       and $goodput >= 0.85 * ([$capacity_rate, $offered_rate] | min)
     then "ok  " else "FAIL" end,

@@ -147,6 +147,7 @@ while read -ra fields -u 3; do
 	mkdir -p "$report_directory"
 	run_case "${fields[@]}"
 	inputs=(--rawfile lifetimes "$report_directory/lifetimes.csv" --rawfile node_logs "$report_directory/nodes.log" --slurpfile results "$report_directory/after.jsonl")
+	inputs+=(--argjson has_slow_node "$([[ ${fields[0]} == one-link ]] && echo true || echo false)")
 	for report in chaos bystanders capacity before overload verify; do inputs+=(--slurpfile "$report" "$report_directory/$report.json"); done
 	line=$(jq --null-input --raw-output --from-file "$script_directory/format-overload.jq" "${inputs[@]}" --argjson seconds "$seconds" \
 		--argjson start_time "$overload_start_time" --argjson raft_log_mib "$raft_log_mib" --argjson max_memory_mib "$max_memory_mib") ||

@@ -106,7 +106,7 @@ func (e *Engine) startHealthAgent(options Options, events *eventLogMonitor) {
 		Context: options.Context, Cluster: options.Cluster, RaftLogSyncs: e.replication.GetSyncTimer(), EventLogSyncs: &events.timer,
 		ListRaftPeers: e.replication.ListPeers, GetLogBytes: options.Log.GetSyncedBytes, WriteScratchFile: options.WriteScratchFile,
 		GetRunQueueWait: options.GetRunQueueWait, ProbeDisk: options.ProbeDisk, OnPeerAvoided: e.coordinator.EndCongestionAt,
-		OnRoundTrip: e.shards.SetRoundTrip, GetRowProbeTime: options.GetRowProbeTime,
+		OnRoundTrip: e.shards.SetRoundTrip, GetRowProbeTime: options.GetRowProbeTime, GetLag: e.replication.GetAttributedLag,
 		OnChange: func(status health.Status) {
 			e.healthLevel = status.Level
 			e.coordinator.SetAvoided(e.IsAvoided())

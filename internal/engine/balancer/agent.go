@@ -8,7 +8,6 @@ import (
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -22,8 +21,6 @@ const (
 	// from unitQueueDelay on adds queueLoadPerDoubling. It is averaged for longer, because it varies tenfold in an even overload.
 	unitQueueDelay                             = time.Millisecond
 	queueLoadPerDoubling, queueSmoothingWeight = 0.06, 0.2
-	// A disk or a link that lags by credit.MaxLag adds maxLagLoad. Leaders cause most of a link's traffic, but little of a disk's.
-	maxLagLoad = 0.5
 	// An accepted shard waits up to a round for a moment without a resolution.
 	handoverPollInterval = 10 * time.Millisecond
 )
@@ -34,8 +31,6 @@ type Replicas interface {
 	ListLedShards(yield func(shard model.ShardID, targets []model.NodeID) bool)
 	// ListLeaderNodes returns the other nodes that lead one of the loop's replicas.
 	ListLeaderNodes() []model.NodeID
-	// GetLag returns the time that the node needs to receive and sync the entries that it lacks.
-	GetLag() time.Duration
 	// HandOver does nothing unless ListLedShards would yield target for shard.
 	HandOver(shard model.ShardID, target model.NodeID) (isStarted bool)
 }
@@ -64,10 +59,10 @@ type rates struct{ requests, bytes, work float64 }
 
 // Agent is the part of the balancer that each event loop runs.
 type Agent struct {
-	options   Options
-	planner   *planner // nil except on the loop of plannerRoute
-	codec     codec.Codec
-	moveCount uint64
+	options    Options
+	planner    *planner // nil except on the loop of plannerRoute
+	codec      codec.Codec
+	moveCounts [reasonLimit]uint64
 
 	// traffic and rates are indexed by shard.
 	traffic []traffic
@@ -144,20 +139,19 @@ func (a *Agent) updateRates(elapsed time.Duration) {
 func (a *Agent) measureLoad(elapsed time.Duration) float64 {
 	context, meanDelay := a.options.Context, a.queueDelaySum/time.Duration(max(a.messageCount, 1))
 	busyShare := min(float64(context.BusyTime-a.busyTime)/float64(elapsed), 1)
-	lagLoad := maxLagLoad * min(float64(a.options.Replicas.GetLag())/float64(credit.MaxLag), 1)
-	a.queueLoad += queueSmoothingWeight * (queueLoadPerDoubling*math.Log2(1+float64(meanDelay)/float64(unitQueueDelay)) + lagLoad - a.queueLoad)
+	a.queueLoad += queueSmoothingWeight * (queueLoadPerDoubling*math.Log2(1+float64(meanDelay)/float64(unitQueueDelay)) - a.queueLoad)
 	a.roundStart, a.busyTime, a.queueDelaySum, a.messageCount = context.Now(), context.BusyTime, 0, 0
 	return busyShare + a.queueLoad
 }
 
-func (a *Agent) handOver(shard model.ShardID, target model.NodeID, deadline time.Duration) {
+func (a *Agent) handOver(shard model.ShardID, target model.NodeID, cause reason, deadline time.Duration) {
 	switch context := a.options.Context; {
 	case a.options.Tables.IsCheapToMove(shard) && !a.options.Tables.IsResolving(shard):
 		if a.options.Replicas.HandOver(shard, target) {
-			a.moveCount++
+			a.moveCounts[cause]++
 		}
 	case context.Now() < deadline:
-		context.Schedule(handoverPollInterval, func() { a.handOver(shard, target, deadline) })
+		context.Schedule(handoverPollInterval, func() { a.handOver(shard, target, cause, deadline) })
 	}
 }
 
@@ -166,8 +160,9 @@ func (a *Agent) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	context, p := a.options.Context, a.planner
 	switch kind := envelope.Kind; {
 	case kind == kindAcceptance && int(envelope.Route) < len(a.rates):
-		a.handOver(model.ShardID(envelope.Route), from, context.Now()+roundInterval)
-		return nil
+		return wire.Handle(&a.codec, envelope.Payload, new(acceptance), func(received *acceptance) {
+			a.handOver(model.ShardID(envelope.Route), from, received.Reason, context.Now()+roundInterval)
+		})
 	case p == nil:
 	case kind == kindLoopSample && from == context.Node:
 		return wire.Handle(&a.codec, envelope.Payload, new(loopSample), func(sample *loopSample) { p.addLoopSample(int(envelope.SourceLoop), sample) })

@@ -28,7 +28,6 @@ type testCluster struct {
 	leaders     []model.NodeID
 	costs       []float64
 	extraLoads  map[model.NodeID]float64
-	lags        map[model.NodeID]time.Duration
 	isResolving bool
 	moveCount   int
 }
@@ -79,8 +78,6 @@ func (l *testLoop) HandOver(shard model.ShardID, target model.NodeID) bool {
 	l.moveCount++
 	return true
 }
-
-func (l *testLoop) GetLag() time.Duration { return l.lags[l.context.Node] }
 
 func (*testLoop) IsCheapToMove(model.ShardID) bool { return true }
 func (l *testLoop) IsResolving(model.ShardID) bool { return l.isResolving }
@@ -186,13 +183,6 @@ func TestLoadOfOtherProgramsMovesNoIdleLeader(t *testing.T) {
 	c.leaders[0] = 2
 	c.runFor(5 * time.Second)
 	require.Equal(t, 4, c.countLeaders(1))
-}
-
-func TestLeadersLeaveANodeThatLags(t *testing.T) {
-	c := newTestCluster(t, 5, 1, 100, 0.02)
-	c.lags = map[model.NodeID]time.Duration{1: time.Second}
-	c.runFor(10 * time.Second)
-	require.Less(t, c.countLeaders(1), 12)
 }
 
 func TestIdleLeadersSpreadUnlessAResolutionRuns(t *testing.T) {

@@ -68,14 +68,12 @@ func (m *offer) Code(c *codec.Codec) {
 	codec.Int(c, &m.Shard)
 	m.Cost.Code(c)
 	m.Source.Code(c)
-	if codec.Int(c, &m.Reason); m.Reason >= reasonLimit {
-		c.Fail()
-	}
+	m.Reason.Code(c)
 }
 
 // acceptance answers an offer. Its route is the shard, so it reaches the leader's event loop.
-type acceptance struct{}
+type acceptance struct{ Reason reason }
 
 func (*acceptance) Kind() wire.Kind { return kindAcceptance }
 
-func (*acceptance) Code(*codec.Codec) {}
+func (m *acceptance) Code(c *codec.Codec) { m.Reason.Code(c) }

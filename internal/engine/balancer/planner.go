@@ -239,5 +239,5 @@ func (p *planner) handleOffer(from model.NodeID, received *offer) {
 	p.arrivals[received.Shard] = p.round + offerRoundCount
 	p.own.addLeaders(received.Shard, cost, 1)
 	p.intake.addShard(cost)
-	p.options.Context.SendOnLane(from, wire.LaneControl, wire.Route(received.Shard), &acceptance{})
+	p.options.Context.SendOnLane(from, wire.LaneControl, wire.Route(received.Shard), &acceptance{received.Reason})
 }

@@ -1,6 +1,9 @@
 package balancer
 
-import "github.com/edgechase/edgechase/internal/base/model"
+import (
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+)
 
 const (
 	// busyLoad is the load from which a leader looks for relief. Under it, queues are too short for a move to gain anything.
@@ -33,6 +36,14 @@ const (
 	reasonRelief
 	reasonLimit
 )
+
+func (r reason) String() string { return [reasonLimit]string{"count", "work", "relief"}[r] }
+
+func (r *reason) Code(c *codec.Codec) {
+	if codec.Int(c, r); *r >= reasonLimit {
+		c.Fail()
+	}
+}
 
 // gains has the value of a move for each reason, or 0: the difference in leaders, the ratio of work, and the difference in load.
 type gains [reasonLimit]float64

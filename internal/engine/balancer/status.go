@@ -23,16 +23,26 @@ type Status struct {
 	Shards []ShardLoad `json:"shards"`
 	// IsIdle means that the node has so few requests that it evens out the counts of leaders with other idle nodes, whatever their loads.
 	IsIdle bool `json:"idle"`
-	// MoveCount is the number of handovers that the balancer has started on this node.
-	MoveCount uint64 `json:"moves"`
+	// MoveCounts has the handovers that the balancer has started on this node, by reason.
+	MoveCounts map[string]uint64 `json:"moves"`
 }
 
-// GetMoveCount returns the loop's part of Status.MoveCount.
-func (a *Agent) GetMoveCount() uint64 { return a.moveCount }
+// GetMoveCount returns the loop's part of the sum of Status.MoveCounts.
+func (a *Agent) GetMoveCount() (sum uint64) {
+	for _, count := range a.moveCounts {
+		sum += count
+	}
+	return sum
+}
 
 // AddStatus adds the loop's part to status, which is complete once all loops of the node have done so.
 func (a *Agent) AddStatus(status *Status) {
-	status.MoveCount += a.moveCount
+	if status.MoveCounts == nil {
+		status.MoveCounts = map[string]uint64{}
+	}
+	for cause := range reasonLimit {
+		status.MoveCounts[cause.String()] += a.moveCounts[cause]
+	}
 	if a.planner != nil {
 		status.NodeLoad = NodeLoad{Process: a.planner.own.Process, Loops: slices.Clone(a.planner.own.Loops)}
 		status.IsIdle = slices.Max(a.planner.own.ledWorks) < minActiveWork/4 // It stays idle with the shards of a peer.

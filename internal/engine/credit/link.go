@@ -83,7 +83,9 @@ func (l *Link) AcquireForRequest(route wire.Route, class model.Class, byteCount 
 		return 0
 	}
 	context := l.links.context
-	return l.queue.shares.drawWeight(context, class, byteCount, l.queue.shares.appendBytes, min(l.markWeight, wire.WeighDelay(context.Now()-l.inFlight[0].sendTime)))
+	weight := min(l.markWeight, wire.WeighDelay(context.Now()-l.inFlight[0].sendTime))
+	context.Usage.IsLinkCongested = context.Usage.IsLinkCongested || weight > 0
+	return l.queue.shares.drawWeight(context, class, byteCount, l.queue.shares.appendBytes, weight)
 }
 
 // ChargeReply counts the values of a lock reply toward the share of class, so that the marks for requests go to the class that fills the link.

@@ -72,6 +72,9 @@ func (q *Queue) Add(work Work) wire.Mark {
 	if weight > 0 && f.limit.Resource == ResourceLink && work.ByteCount >= minTimedBytes {
 		weight = min(weight, q.computeMaxLinkWeight(work.Class))
 	}
+	if weight > 0 && f.limit.Resource == ResourceLink {
+		q.context.Usage.IsLinkCongested = true
+	}
 	if work.Deadline != 0 {
 		work.Run = q.scheduleDeadline(work)
 	}

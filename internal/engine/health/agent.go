@@ -52,6 +52,8 @@ type Options struct {
 	GetRowProbeTime func() time.Duration
 	// ListRaftPeers returns the other nodes that have a replica of one of this loop's shards.
 	ListRaftPeers func() []model.NodeID
+	// GetLag returns this loop's value of the signal Lag.
+	GetLag func() time.Duration
 	// GetLogBytes returns the number of bytes that the node's Raft log has written.
 	GetLogBytes func() int64
 	// WriteScratchFile durably writes byteCount bytes to the node's disk, and then calls done on this loop.
@@ -95,7 +97,7 @@ func (a *Agent) GetStatus() Status {
 
 func (a *Agent) runTick() {
 	context := a.options.Context
-	sample := loopSample{Usage: context.Usage, RaftPeers: a.options.ListRaftPeers()}
+	sample := loopSample{Usage: context.Usage, RaftPeers: a.options.ListRaftPeers(), Lag: a.options.GetLag()}
 	wait := a.options.GetRunQueueWait()
 	context.Usage, context.CPUWait, context.LacksCores = loop.Usage{}, wait.PerWakeUp, wait.PerWakeUp-wait.Steal >= minSharedCoreWait
 	context.CPUUsage = wait.Usage

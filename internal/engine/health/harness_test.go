@@ -74,6 +74,7 @@ func (c *testCluster) startNode(id model.NodeID, raftPeers []model.NodeID) {
 	n := &testNode{context: loop.Context{Node: id, LoopCount: 1}}
 	n.Agent = StartAgent(Options{
 		Context: &n.context, Cluster: c.config, RaftLogSyncs: &n.raftLogSyncs, EventLogSyncs: &n.eventLogSyncs,
+		GetLag:          func() time.Duration { return 0 },
 		ListRaftPeers:   func() []model.NodeID { return raftPeers },
 		GetLogBytes:     func() int64 { return 0 },
 		GetRunQueueWait: func() RunQueueWait { return RunQueueWait{} },

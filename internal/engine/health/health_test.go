@@ -258,3 +258,12 @@ func TestLinkResultOfAnEndedOverloadIsMeasuredAgain(t *testing.T) {
 		require.Len(t, c.listNodes(Healthy), len(c.nodes))
 	}
 }
+
+func TestQueueOfASaturatedLinkCountsUnlessACPUExplainsIt(t *testing.T) {
+	peer := &report{RoundTrip: 22 * time.Millisecond, References: delays{RoundTrip: 2 * time.Millisecond}}
+	reports := []*report{peer, peer}
+	require.EqualValues(t, 52, computeScore(RoundTrip, time.Millisecond, throughput{}, reports))
+	limited := throughput{isLinkLimited: true}
+	require.EqualValues(t, 200, computeScore(RoundTrip, time.Millisecond, limited, reports))
+	require.EqualValues(t, 52, computeScore(RoundTrip, 10*time.Millisecond, limited, reports))
+}

@@ -10,13 +10,13 @@ import (
 // localNode combines the samples of a node's event loops.
 type localNode struct {
 	// cpuWaits has the wait of each tick, and meanCPUWaits the mean of the period before it.
-	cpuWaits, meanCPUWaits, syncs sampleWindow
-	lateness                      latenessMeter
-	throughput                    throughput // a moving average
+	cpuWaits, meanCPUWaits, syncs, lags sampleWindow
+	lateness                            latenessMeter
+	throughput                          throughput // a moving average
 	// usualFrameCount is a longer moving average than throughput.FrameCount.
 	usualFrameCount float64
 	// congestedTicks is positive for a second after flow control has marked a transaction for a disk or a link.
-	congestedTicks int
+	congestedTicks, linkCongestedTicks int
 	// raftPeers is the sorted union of raftPeersByLoop.
 	raftPeers       []model.NodeID
 	raftPeersByLoop [][]model.NodeID
@@ -24,8 +24,8 @@ type localNode struct {
 	// lastSyncLatency and lastStallTime are those of the last finished tick.
 	lastSyncLatency, lastStallTime time.Duration
 
-	// syncLatency, stallTime, frameCount and messageBytes are those of the current tick, and logBytes is the log's counter at its start.
-	syncLatency, stallTime             time.Duration
+	// syncLatency, stallTime, lag, frameCount and messageBytes are those of the current tick, and logBytes is the log's counter at its start.
+	syncLatency, stallTime, lag        time.Duration
 	frameCount, messageBytes, logBytes int64
 	nextTickTime                       time.Duration
 	idleTicks                          int // since the last sample of syncs
@@ -33,10 +33,14 @@ type localNode struct {
 
 func (n *localNode) addLoopSample(loopIndex int, sample *loopSample) {
 	n.syncLatency, n.stallTime = max(n.syncLatency, sample.SyncLatency), max(n.stallTime, sample.StallTime)
+	n.lag = max(n.lag, sample.Lag)
 	n.frameCount += sample.FrameCount
 	n.messageBytes += sample.MessageBytes
 	if sample.IsCongested {
 		n.congestedTicks = ticksPerSecond
+	}
+	if sample.IsLinkCongested {
+		n.linkCongestedTicks = ticksPerSecond
 	}
 	if !slices.Equal(n.raftPeersByLoop[loopIndex], sample.RaftPeers) {
 		n.raftPeersByLoop[loopIndex] = sample.RaftPeers
@@ -54,12 +58,14 @@ func (n *localNode) finishTick(now, runQueueWait time.Duration, logBytes int64) 
 		n.syncs.addSample(n.syncLatency)
 		n.idleTicks = 0
 	}
+	n.lags.addSample(min(n.lag, maxScoredLag))
 	const averagedTicks, usualTicks = windowLength / 2, 4 * ticksPerSecond
 	n.usualFrameCount += (float64(frameCount) - n.usualFrameCount) / float64(usualTicks)
 	n.throughput.FrameCount += (frameCount - n.throughput.FrameCount) / averagedTicks
 	n.throughput.MessageBytes += (n.messageBytes - n.throughput.MessageBytes) / averagedTicks
 	n.throughput.LogBytes += (logBytes - n.logBytes - n.throughput.LogBytes) / averagedTicks
+	n.throughput.isLinkLimited = n.linkCongestedTicks > 0
 	n.lastSyncLatency, n.lastStallTime = n.syncLatency, n.stallTime
-	n.syncLatency, n.stallTime, n.frameCount, n.messageBytes, n.logBytes = 0, 0, 0, 0, logBytes
-	n.congestedTicks = max(n.congestedTicks-1, 0)
+	n.syncLatency, n.stallTime, n.lag, n.frameCount, n.messageBytes, n.logBytes = 0, 0, 0, 0, 0, logBytes
+	n.congestedTicks, n.linkCongestedTicks = max(n.congestedTicks-1, 0), max(n.linkCongestedTicks-1, 0)
 }

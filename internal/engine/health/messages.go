@@ -30,11 +30,13 @@ type throughput struct {
 	MessageBytes int64
 	FrameCount   int64
 	LogBytes     int64
+	// isLinkLimited means that the node has delayed transactions for a link in the last second. It is not sent.
+	isLinkLimited bool
 }
 
 // getBytes returns the work that affects signal.
 func (t throughput) getBytes(signal Signal) int64 {
-	if signal == SyncLatency || signal == DiskBandwidth || signal == loadedDiskBandwidth {
+	if signal == SyncLatency || signal == DiskBandwidth || signal == Lag || signal == loadedDiskBandwidth {
 		return t.LogBytes
 	}
 	return t.MessageBytes
@@ -116,6 +118,7 @@ type loopSample struct {
 	SyncLatency time.Duration
 	// StallTime is the age of the event log's oldest pending sync. That of the Raft log says nothing, since one large batch can take seconds.
 	StallTime time.Duration
+	Lag       time.Duration
 	RaftPeers []model.NodeID
 }
 
@@ -124,9 +127,11 @@ func (*loopSample) Kind() wire.Kind { return kindLoopSample }
 func (m *loopSample) Code(c *codec.Codec) {
 	codec.Int(c, &m.SyncLatency)
 	codec.Int(c, &m.StallTime)
+	codec.Int(c, &m.Lag)
 	codec.Int(c, &m.FrameCount)
 	codec.Int(c, &m.MessageBytes)
 	codec.Bool(c, &m.IsCongested)
+	codec.Bool(c, &m.IsLinkCongested)
 	codec.Slice(c, &m.RaftPeers, codec.Int)
 }
 

@@ -24,6 +24,8 @@ type monitor struct {
 	hasSlowRoundTrip bool // as of the last tick
 	// linkRunCount rotates the targets of link, so that its best result does not depend on one peer.
 	linkRunCount int
+	// laggingTicks counts the recent ticks with Lag over its limit, minus the others.
+	laggingTicks int
 	// reports has those of peers.listReporters, as of the current tick.
 	reports []*report
 }
@@ -59,12 +61,16 @@ func (m *monitor) runTick() {
 
 func (m *monitor) updateStatus() {
 	own := delays{
-		CPUWait: m.local.meanCPUWaits.median, SyncLatency: m.unloaded.discountSyncLatency(m.local.syncs.median, m.local.lastStallTime),
+		CPUWait: m.local.meanCPUWaits.median, RoundTrip: m.local.meanCPUWaits.median,
+		SyncLatency:   m.unloaded.discountSyncLatency(m.local.syncs.median, m.local.lastStallTime),
 		LinkBandwidth: m.link.getConfirmedDuration(), DiskBandwidth: m.unloaded.getTransferTime(),
 	}
 	if status := m.verdict.status; status.Level != Healthy && status.Reason == LinkBandwidth {
 		// On shared cores, the discount for CPU waits can hide a slow link. Its leaders would return, and then leave again.
 		own[LinkBandwidth] = m.link.getMaxDuration()
+	}
+	if m.updateLagPersistence() {
+		own[Lag] = m.local.lags.median
 	}
 	var scores [SignalCount]uint32
 	for signal := range SignalCount {
@@ -74,7 +80,11 @@ func (m *monitor) updateStatus() {
 		clear(scores[:])
 	}
 	worstScore, reason := slices.Max(scores[:]), CPUWait
-	if scores[CPUWait] <= limitPercent {
+	switch worstCause := slices.Max(scores[:Lag]); {
+	case scores[CPUWait] > limitPercent:
+	case worstCause > limitPercent: // Lag is only an effect of the other signals.
+		reason = Signal(slices.Index(scores[:], worstCause))
+	default:
 		reason = Signal(slices.Index(scores[:], worstScore))
 	}
 	m.verdict.addScore(worstScore, reason)
@@ -84,6 +94,18 @@ func (m *monitor) updateStatus() {
 		m.permit.runTick(m.peers.tickCount, m.local.raftPeers, m.verdict.isRecovered())
 	}
 	m.publishLevel()
+}
+
+// updateLagPersistence reports whether Lag counts in this tick. In an even overload, each node in turn lags alone for a second or two.
+// A lag that delays no transaction, such as that of a node that has just returned, is harmless.
+func (m *monitor) updateLagPersistence() bool {
+	const minLaggingTicks = 2 * ticksPerSecond
+	if computeScore(Lag, m.local.lags.median, m.local.throughput, m.reports) > limitPercent {
+		m.laggingTicks = min(m.laggingTicks+1, 2*minLaggingTicks)
+	} else {
+		m.laggingTicks = max(m.laggingTicks-1, 0)
+	}
+	return m.verdict.status.Level != Healthy || m.laggingTicks >= minLaggingTicks && m.seesCongestion()
 }
 
 func (m *monitor) publishLevel() {
@@ -133,6 +155,7 @@ func (m *monitor) sendProbes() {
 		message.Report = report{Throughput: m.local.throughput, References: delays{
 			CPUWait:             max(m.local.cpuWaits.upperQuartile, m.local.meanCPUWaits.upperQuartile, 1),
 			SyncLatency:         max(m.local.syncs.upperQuartile, 1),
+			Lag:                 max(m.local.lags.upperQuartile, 1),
 			LinkBandwidth:       m.link.getLastDuration(p.node),
 			DiskBandwidth:       m.unloaded.bandwidth.getResult(referenceLifetime),
 			loadedDiskBandwidth: m.disk.getLastDuration(p.node),
@@ -147,16 +170,24 @@ func (m *monitor) isCongested() bool {
 	return m.local.congestedTicks > 0 || m.verdict.status.Level != Healthy
 }
 
+// seesCongestion reports whether this node or one of its reporters isCongested.
+func (m *monitor) seesCongestion() bool {
+	for p := range m.peers.listReporters {
+		if p.lastProbe.IsCongested {
+			return true
+		}
+	}
+	return m.isCongested()
+}
+
 func (m *monitor) runBenchmarks() {
-	isRequested := m.isCongested()
 	targets := make([]model.NodeID, 0, 2*selectedPeerCount)
 	for p := range m.peers.listReporters {
-		isRequested = isRequested || p.lastProbe.IsCongested
 		if p.lastProbe.Status.Level == Healthy {
 			targets = append(targets, p.node)
 		}
 	}
-	isRequested = isRequested && len(targets) > 0
+	isRequested := m.seesCongestion() && len(targets) > 0
 	if m.echo.expireTransfer() {
 		m.link.isRunning = false
 	}

@@ -16,6 +16,13 @@ const (
 	// minBusyBytes and minBusyFrames per tick are differences in throughput that load no machine.
 	minBusyBytes  = 32 << 10
 	minBusyFrames = 10
+	// A link that carries a saturationDivisor-th of its measured bandwidth, while its node isLinkLimited, is that limit.
+	// Noise alone does not give that result, so saturatedLinkMargin replaces the margin of LinkBandwidth.
+	saturationDivisor, saturatedLinkMargin = 4, 4 * time.Millisecond
+	// linkQueueMargin is for a node that isLinkLimited. Flow control keeps the queue of a saturated link under the margin of RoundTrip.
+	linkQueueMargin = 8 * time.Millisecond
+	// maxScoredLag is credit.MaxLag. Only a node for which nobody waits exceeds it, which does not make that node slower.
+	maxScoredLag = 500 * time.Millisecond
 )
 
 // margins exceed the queues that flow control allows at a saturated disk or link, and the noise of a busy virtual machine.
@@ -27,16 +34,23 @@ var margins = delays{
 	DiskBandwidth:       20 * time.Millisecond,
 	loadedDiskBandwidth: 20 * time.Millisecond,
 	Flapping:            300 * time.Millisecond,
+	Lag:                 300 * time.Millisecond,
 }
 
 // computeScore returns the score that most reports reach for signal, or 0 if there are too few. ownDelay is used for
-// the signals that only a node itself can measure. If enough peers do as much work as this node, only they count:
+// the signals that only a node itself can measure, and for RoundTrip is the node's wait for a CPU. If enough peers do as much work as this node, only they count:
 // a delay that comes from the work would follow that work to any other node.
 func computeScore(signal Signal, ownDelay time.Duration, own throughput, reports []*report) uint32 {
 	comparableScores, allScores := make([]uint32, 0, 2*selectedPeerCount), make([]uint32, 0, 2*selectedPeerCount)
+	margin := margins[signal]
 	if byteCount := own.getBytes(signal); (signal == LinkBandwidth || signal == loadedDiskBandwidth) && byteCount > 0 {
 		// A benchmark gets only a share of a saturated device, whose bandwidth is at least its throughput.
-		ownDelay = min(ownDelay, tickInterval*benchmarkBytes/time.Duration(byteCount))
+		throughputDelay := tickInterval * benchmarkBytes / time.Duration(byteCount)
+		ownDelay = min(ownDelay, throughputDelay)
+		isSaturated := saturationDivisor*ownDelay >= throughputDelay
+		if signal == LinkBandwidth && isSaturated && own.isLinkLimited {
+			margin = saturatedLinkMargin
+		}
 	}
 	for _, r := range reports {
 		delay, reference := ownDelay, r.References[signal]
@@ -49,7 +63,11 @@ func computeScore(signal Signal, ownDelay time.Duration, own throughput, reports
 		if signal == Flapping {
 			delay = r.Flapping
 		}
-		score := uint32(min(limitPercent*delay/max(slowRatio*reference, reference+margins[signal]), math.MaxUint16))
+		score := uint32(min(limitPercent*delay/max(slowRatio*reference, reference+margin), math.MaxUint16))
+		if signal == RoundTrip && own.isLinkLimited {
+			queueDelay := max(delay-2*ownDelay, 0)
+			score = max(score, uint32(min(limitPercent*queueDelay/max(slowRatio*reference, reference+linkQueueMargin), math.MaxUint16)))
+		}
 		if isComparable(signal, own, r.Throughput) {
 			comparableScores = append(comparableScores, score)
 		} else {

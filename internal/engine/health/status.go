@@ -47,6 +47,9 @@ const (
 	DiskBandwidth
 	// Flapping is the total duration of the recent outages, except for the longest.
 	Flapping
+	// Lag is the replication lag between the node and most of its peers. It shows a disk or link that is fast enough for the other
+	// signals, but not for the load. It also keeps the node avoided until it has caught up.
+	Lag
 	SignalCount
 	// loadedDiskBandwidth is DiskBandwidth without a pause of the node's own requests. It only decides whether to measure that.
 	loadedDiskBandwidth = SignalCount
@@ -54,11 +57,11 @@ const (
 
 // String returns the name that metrics and status use.
 func (s Signal) String() string {
-	return [SignalCount]string{"cpu", "round-trip", "disk-latency", "link-bandwidth", "disk-bandwidth", "flapping"}[s]
+	return [SignalCount]string{"cpu", "round-trip", "disk-latency", "link-bandwidth", "disk-bandwidth", "flapping", "lag"}[s]
 }
 
-// IsDisk reports whether s measures the disk.
-func (s Signal) IsDisk() bool { return s == SyncLatency || s == DiskBandwidth }
+// IsDisk reports whether s may measure the disk.
+func (s Signal) IsDisk() bool { return s == SyncLatency || s == DiskBandwidth || s == Lag }
 
 // Status is the health of a node.
 type Status struct {

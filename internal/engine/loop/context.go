@@ -89,8 +89,8 @@ type Usage struct {
 	MessageBytes int64
 	// FrameCount frames began with such a message to another node.
 	FrameCount int64
-	// IsCongested means that a transaction was marked for a disk or a link.
-	IsCongested bool
+	// IsCongested means that a transaction was marked for a disk or a link, and IsLinkCongested for a link.
+	IsCongested, IsLinkCongested bool
 }
 
 // QueueDelay returns how long input waits for this loop.

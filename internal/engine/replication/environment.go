@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"time"
-
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
@@ -34,8 +32,7 @@ type environment struct {
 	holdBuffer        []retention.Hold
 	retentionStats    retention.Stats
 
-	// reportedLags has the highest heartbeatFields.Lag of this tick, and that of the previous one.
-	reportedLags [2]time.Duration
+	reportedLags lagReports
 
 	syncs   syncQueue
 	credits creditPool

@@ -225,7 +225,7 @@ func (n *testNode) start() {
 	}
 	n.health = health.StartAgent(health.Options{
 		Context: n.context, Cluster: c.config, RaftLogSyncs: host.GetSyncTimer(), EventLogSyncs: new(health.SyncTimer), ListRaftPeers: host.ListPeers,
-		GetLogBytes: host.options.Log.GetSyncedBytes, WriteScratchFile: func(_ int, done func()) { n.scheduleDiskCallback(done) },
+		GetLag: host.GetAttributedLag, GetLogBytes: host.options.Log.GetSyncedBytes, WriteScratchFile: func(_ int, done func()) { n.scheduleDiskCallback(done) },
 		ProbeDisk: func(_ int, done func(time.Duration, error)) {
 			startTime := n.context.Now()
 			host.options.Log.Sync(func() { done(n.context.Now()-startTime, nil) })

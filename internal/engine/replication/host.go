@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -62,7 +61,7 @@ func NewHost(options Options) (*Host, error) {
 	h.env = environment{
 		history: options.History, links: options.Links,
 		context: context, cluster: options.Cluster, self: context.Node, workingSets: make(workingSets, options.Cluster.ShardCount),
-		electionTicks: int((timers.Election + timers.Heartbeat - 1) / timers.Heartbeat),
+		electionTicks: int((timers.Election + timers.Heartbeat - 1) / timers.Heartbeat), reportedLags: newLagReports(),
 	}
 	h.env.credits.budgets = map[model.NodeID]*credit.LagBudget{}
 	h.env.syncs.initialize(context, options.Log, options.Store, int(timers.DiskStall/timers.Heartbeat))
@@ -197,10 +196,6 @@ func (h *Host) SetHealth(status health.Status) {
 	}
 }
 
-// GetLag returns the time that this node needs to sync the entries that it lacks, according to the leaders of the Host's shards.
-// From credit.MaxLag on they slow down for it, unless it is avoided or has just returned.
-func (h *Host) GetLag() time.Duration { return max(h.env.reportedLags[0], h.env.reportedLags[1]) }
-
 // GetSyncTimer returns the timer of the Host's log syncs.
 func (h *Host) GetSyncTimer() *health.SyncTimer { return &h.env.syncs.timer }
 
@@ -234,7 +229,7 @@ func (h *Host) ChangeReplicas(shard model.ShardID, desired []model.NodeID) error
 
 func (h *Host) runTick() {
 	h.env.tickCount++
-	h.env.reportedLags = [2]time.Duration{0, h.env.reportedLags[0]}
+	h.env.reportedLags.runTick()
 	h.env.syncs.runTick(h.options.IsDiskStalled != nil && h.options.IsDiskStalled())
 	h.env.maxMemoryLogBytes = h.computeMaxMemoryLogBytes()
 	h.Flush()

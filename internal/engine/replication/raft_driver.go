@@ -122,7 +122,7 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 			d.log.replicatedIndex, d.log.holds = heartbeat.ReplicatedIndex, heartbeat.Holds
 		}
 		d.peers.absentVoter, d.peers.silences = heartbeat.AbsentVoter, append(d.peers.silences[:0], heartbeat.Silences...)
-		d.env.reportedLags[0] = max(d.env.reportedLags[0], heartbeat.Lag)
+		d.env.reportedLags.add(model.NodeID(message.From), heartbeat.Lag)
 	case raftpb.MsgHeartbeatResp:
 		sendTime := takeSendTime(message)
 		if len(d.confirmations.waiters) > 0 { // the library may not see the response

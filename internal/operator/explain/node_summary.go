@@ -15,7 +15,7 @@ const (
 
 var slowStates = [health.SignalCount]string{
 	health.RoundTrip: "network-slow", health.LinkBandwidth: "network-slow", health.SyncLatency: "disk-slow", health.DiskBandwidth: "disk-slow",
-	health.CPUWait: "cpu-slow", health.Flapping: "flapping",
+	health.CPUWait: "cpu-slow", health.Flapping: "flapping", health.Lag: "lagging",
 }
 
 // NodeSummary is the state of one node.

@@ -173,6 +173,10 @@ func (w metricWriter) writeNodeMetrics(status *NodeStatus) {
 	w.writeFlag("config_outdated", "1 while cluster.yaml has an older node list than the node.", status.IsConfigOutdated)
 	w.writeGauge("unread_reply_bytes", "Memory held for clients that are behind in reading.", float64(status.UnreadReplyBytes))
 	w.writeFlag("overloaded", "1 while the node delays new transactions for a CPU, a disk or a link.", status.IsOverloaded)
+	w.writeGauge("load", "The highest load of the node's cores and event loops. 1 means saturated.", status.Load.GetPeak())
+	for reason, count := range status.Load.MoveCounts {
+		w.withLabel("reason", reason).writeCounter("balancer_moves_total", "Leaders that the balancer has handed over from this node.", count)
+	}
 	nodeHealth := status.Stats.Health
 	w.writeGauge("health_score", "The node's worst delay, relative to what its peers allow. Above 1, it becomes slow.", float64(nodeHealth.ScorePercent)/100)
 	w.writeFlag("avoided", "1 while the node gives up its leaderships and clients because it is slow.", nodeHealth.Level == health.Avoided)

@@ -1,0 +1,60 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// lagReports has the latest heartbeatFields.Lag from each leader's node, for this tick and for the previous one.
+type lagReports struct {
+	current, previous map[model.NodeID]time.Duration
+}
+
+func newLagReports() lagReports {
+	return lagReports{map[model.NodeID]time.Duration{}, map[model.NodeID]time.Duration{}}
+}
+
+func (r *lagReports) add(from model.NodeID, lag time.Duration) {
+	r.current[from] = max(r.current[from], lag)
+}
+
+func (r *lagReports) runTick() {
+	r.current, r.previous = r.previous, r.current
+	clear(r.current)
+}
+
+func (r *lagReports) listLags() []time.Duration {
+	lags := maps.Clone(r.previous)
+	for node, lag := range r.current {
+		lags[node] = max(lags[node], lag)
+	}
+	return slices.Collect(maps.Values(lags))
+}
+
+// GetLag returns the time that this node needs to sync the entries that it lacks, according to the leaders of the Host's shards.
+// From credit.MaxLag on they slow down for it, unless it is avoided or has just returned.
+func (h *Host) GetLag() time.Duration { return slices.Max(append(h.env.reportedLags.listLags(), 0)) }
+
+// GetAttributedLag returns the lag that this node has behind most of its leaders, or that most of its followers have behind it.
+// One slow node cannot raise it for its peers, so it shows this node's own disk or link.
+func (h *Host) GetAttributedLag() time.Duration {
+	var followerLags []time.Duration
+	for node, budget := range h.env.credits.budgets {
+		if node != h.env.self && !budget.IsSilent() {
+			followerLags = append(followerLags, budget.GetLag())
+		}
+	}
+	return max(findMajorityLag(h.env.reportedLags.listLags()), findMajorityLag(followerLags))
+}
+
+// findMajorityLag returns the highest value that most of lags, and at least two, reach. It sorts them.
+func findMajorityLag(lags []time.Duration) time.Duration {
+	if len(lags) < 2 {
+		return 0
+	}
+	slices.Sort(lags)
+	return lags[(len(lags)-1)/2]
+}
