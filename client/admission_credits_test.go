@@ -144,3 +144,37 @@ func TestTxnDoesNotWaitForTheCallbacksOfAPipeline(t *testing.T) {
 	defer time.AfterFunc(10*time.Second, cancel).Stop()
 	require.NoError(t, putRow(ctx, store, client.TxnOptions{Class: "shared"}))
 }
+
+// The call waits for a node until its watchdog has expired, and then gets no credit. It has no ID to look up.
+func TestExpiredPipelinedCallThatWasNeverSentHasAKnownOutcome(t *testing.T) {
+	t.Parallel()
+	node := &fakeNode{initialCreditCount: 1, reservedIDs: &pb.ReservedIDs{FirstSequence: 100, Count: 1000}}
+	node.intercept = func(call *pb.Call, reply *pb.Reply) *pb.Reply {
+		if len(call.Keys) == 0 {
+			if len(call.Steps) > 0 { // On a busy machine the congestion may have expired, so that the call is sent.
+				node.outcome.Store(int32(pb.Outcome_OUTCOME_LOCK_LOST))
+			}
+			return nil
+		}
+		reply.Admission = &pb.AdmissionReport{MinDeadlineUs: 1}
+		return reply
+	}
+	store := connectToFakes(t, client.Options{OutcomeTimeout: time.Second}, node)
+	node.server.Stop()
+	require.Error(t, store.Begin(client.TxnOptions{}).Delete(t.Context(), "key", client.WithNoWait()))
+	callbacks, results := make(chan func(), 100), make(chan error, 1)
+	pipeline, err := store.NewPipeline(func(callback func()) { callbacks <- callback })
+	require.NoError(t, err)
+	txn := pipeline.NewTxn(func(_ []client.Row, err error) { results <- err })
+	txn.Begin(client.TxnOptions{Class: "flood"})
+	txn.CommitSteps(nil, []client.Step{client.Put("key", nil)}, client.WithLockTimeout(2*time.Second))
+	node.start(t)
+	require.Eventually(t, func() bool { return len(callbacks) >= 2 }, time.Minute, time.Millisecond)
+	require.NoError(t, takeCredit(t, store, "flood").waitForResult())
+	takeCredit(t, store, "flood")
+	for len(results) == 0 {
+		(<-callbacks)()
+	}
+	err = <-results
+	require.True(t, client.IsRetryable(err), "%v", err)
+}

@@ -29,7 +29,7 @@ func (t *Txn) abandonSteps(isNodeRunning bool, primaryKey string) {
 	if t.id == "" {
 		t.setID(t.getReservedID())
 	}
-	if isNodeRunning || primaryKey == "" {
+	if isNodeRunning || primaryKey == "" || t.id == "" {
 		return
 	}
 	if target := t.client.pool.routes.Load().chooseResumeStream(t.stream); target != nil {
@@ -39,6 +39,9 @@ func (t *Txn) abandonSteps(isNodeRunning bool, primaryKey string) {
 
 // resolveSteps returns the result of a pipelined call with writes whose outcome no reply has reported.
 func (t *Txn) resolveSteps(ctx context.Context, failed *stream, primaryKey string, steps []*pb.Step) ([]Row, error) {
+	if t.id == "" { // Each pipelined call that is sent has a reserved ID.
+		return nil, fmt.Errorf("%w: the call ended before it was sent", ErrLockLost)
+	}
 	if err := t.resolveCommit(ctx, failed, primaryKey); err != nil {
 		return nil, err
 	}
