@@ -204,6 +204,10 @@ func (p *commitParticipant) handleRelease(release *wire.Release) {
 	case txn == nil && p.state.restrictions.isReplaced(release.Txn, release.Owner): // Its successor may still reclaim.
 	case txn == nil:
 		p.primary.reclaims.closeTxn(release.Txn)
+		// Until its claim is applied, an earlier owner can still be granted a lock, which that claim then takes over.
+		if release.Owner.Generation > 0 && p.releaser.restrictor.proposedOwners.Get(release.Txn) == release.Owner {
+			p.releaseForLaterOwner(*release)
+		}
 	case txn.State.owner.Generation < release.Owner.Generation:
 		p.releaseForLaterOwner(*release)
 	case txn.State.owner != release.Owner && !seededbug.IsActive(seededbug.ObeyOldOwner):
