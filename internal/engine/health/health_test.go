@@ -259,11 +259,11 @@ func TestLinkResultOfAnEndedOverloadIsMeasuredAgain(t *testing.T) {
 	}
 }
 
-func TestQueueOfASaturatedLinkCountsUnlessACPUExplainsIt(t *testing.T) {
-	peer := &report{RoundTrip: 22 * time.Millisecond, References: delays{RoundTrip: 2 * time.Millisecond}}
-	reports := []*report{peer, peer}
-	require.EqualValues(t, 52, computeScore(RoundTrip, time.Millisecond, throughput{}, reports))
-	limited := throughput{isLinkLimited: true}
-	require.EqualValues(t, 200, computeScore(RoundTrip, time.Millisecond, limited, reports))
-	require.EqualValues(t, 52, computeScore(RoundTrip, 10*time.Millisecond, limited, reports))
+func TestFullLinkCountsIfItsQueueIsTheLongest(t *testing.T) {
+	peer := &report{RoundTrip: 22 * time.Millisecond, References: delays{RoundTrip: 10 * time.Millisecond}}
+	reports, full := []*report{peer, peer}, throughput{isLinkLimited: true, hasFullLink: true}
+	require.EqualValues(t, 44, computeScore(RoundTrip, 0, throughput{isLinkLimited: true}, reports))
+	require.EqualValues(t, fullLinkPercent, computeScore(RoundTrip, 0, full, reports))
+	peer.RoundTrip = 19 * time.Millisecond
+	require.EqualValues(t, 38, computeScore(RoundTrip, 0, full, reports), "other links have a similar queue")
 }

@@ -17,6 +17,8 @@ type localNode struct {
 	usualFrameCount float64
 	// congestedTicks is positive for a second after flow control has marked a transaction for a disk or a link.
 	congestedTicks, linkCongestedTicks int
+	// linkLimitedTicks counts the recent ticks with throughput.isLinkLimited, minus the others.
+	linkLimitedTicks int
 	// raftPeers is the sorted union of raftPeersByLoop.
 	raftPeers       []model.NodeID
 	raftPeersByLoop [][]model.NodeID
@@ -64,8 +66,18 @@ func (n *localNode) finishTick(now, runQueueWait time.Duration, logBytes int64) 
 	n.throughput.FrameCount += (frameCount - n.throughput.FrameCount) / averagedTicks
 	n.throughput.MessageBytes += (n.messageBytes - n.throughput.MessageBytes) / averagedTicks
 	n.throughput.LogBytes += (logBytes - n.logBytes - n.throughput.LogBytes) / averagedTicks
-	n.throughput.isLinkLimited = n.linkCongestedTicks > 0
+	n.updateLinkState()
 	n.lastSyncLatency, n.lastStallTime = n.syncLatency, n.stallTime
 	n.syncLatency, n.stallTime, n.lag, n.frameCount, n.messageBytes, n.logBytes = 0, 0, 0, 0, 0, logBytes
 	n.congestedTicks, n.linkCongestedTicks = max(n.congestedTicks-1, 0), max(n.linkCongestedTicks-1, 0)
+}
+
+func (n *localNode) updateLinkState() {
+	const minTicks = 5 * ticksPerSecond / 2 // One mark counts for a second.
+	if n.throughput.isLinkLimited = n.linkCongestedTicks > 0; n.throughput.isLinkLimited {
+		n.linkLimitedTicks = min(n.linkLimitedTicks+1, minTicks+ticksPerSecond)
+	} else {
+		n.linkLimitedTicks = max(n.linkLimitedTicks-1, 0)
+	}
+	n.throughput.hasFullLink = n.linkLimitedTicks >= minTicks
 }

@@ -30,8 +30,9 @@ type throughput struct {
 	MessageBytes int64
 	FrameCount   int64
 	LogBytes     int64
-	// isLinkLimited means that the node has delayed transactions for a link in the last second. It is not sent.
-	isLinkLimited bool
+	// isLinkLimited means that the node has delayed transactions for a link in the last second.
+	// hasFullLink means that this has been so for most of the last seconds. Neither is sent.
+	isLinkLimited, hasFullLink bool
 }
 
 // getBytes returns the work that affects signal.

@@ -61,7 +61,7 @@ func (m *monitor) runTick() {
 
 func (m *monitor) updateStatus() {
 	own := delays{
-		CPUWait: m.local.meanCPUWaits.median, RoundTrip: m.local.meanCPUWaits.median,
+		CPUWait:       m.local.meanCPUWaits.median,
 		SyncLatency:   m.unloaded.discountSyncLatency(m.local.syncs.median, m.local.lastStallTime),
 		LinkBandwidth: m.link.getConfirmedDuration(), DiskBandwidth: m.unloaded.getTransferTime(),
 	}

@@ -19,8 +19,9 @@ const (
 	// A link that carries a saturationDivisor-th of its measured bandwidth, while its node isLinkLimited, is that limit.
 	// Noise alone does not give that result, so saturatedLinkMargin replaces the margin of LinkBandwidth.
 	saturationDivisor, saturatedLinkMargin = 4, 4 * time.Millisecond
-	// linkQueueMargin is for a node that isLinkLimited. Flow control keeps the queue of a saturated link under the margin of RoundTrip.
-	linkQueueMargin = 8 * time.Millisecond
+	// Flow control keeps the queue of a saturated link under the margin of RoundTrip. So a node that hasFullLink
+	// gets fullLinkPercent from each peer whose round trip to it exceeds that to others by linkQueueRatio and linkQueueMargin.
+	linkQueueRatio, linkQueueMargin, fullLinkPercent = 2, 8 * time.Millisecond, 190
 	// maxScoredLag is credit.MaxLag. Only a node for which nobody waits exceeds it, which does not make that node slower.
 	maxScoredLag = 500 * time.Millisecond
 )
@@ -38,7 +39,7 @@ var margins = delays{
 }
 
 // computeScore returns the score that most reports reach for signal, or 0 if there are too few. ownDelay is used for
-// the signals that only a node itself can measure, and for RoundTrip is the node's wait for a CPU. If enough peers do as much work as this node, only they count:
+// the signals that only a node itself can measure. If enough peers do as much work as this node, only they count:
 // a delay that comes from the work would follow that work to any other node.
 func computeScore(signal Signal, ownDelay time.Duration, own throughput, reports []*report) uint32 {
 	comparableScores, allScores := make([]uint32, 0, 2*selectedPeerCount), make([]uint32, 0, 2*selectedPeerCount)
@@ -64,9 +65,8 @@ func computeScore(signal Signal, ownDelay time.Duration, own throughput, reports
 			delay = r.Flapping
 		}
 		score := uint32(min(limitPercent*delay/max(slowRatio*reference, reference+margin), math.MaxUint16))
-		if signal == RoundTrip && own.isLinkLimited {
-			queueDelay := max(delay-2*ownDelay, 0)
-			score = max(score, uint32(min(limitPercent*queueDelay/max(slowRatio*reference, reference+linkQueueMargin), math.MaxUint16)))
+		if signal == RoundTrip && own.hasFullLink && delay >= max(linkQueueRatio*reference, reference+linkQueueMargin) {
+			score = max(score, fullLinkPercent)
 		}
 		if isComparable(signal, own, r.Throughput) {
 			comparableScores = append(comparableScores, score)
