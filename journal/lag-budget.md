@@ -54,7 +54,7 @@ A stopped node still delays the transactions that it leads or coordinates, which
 
 ## What remains
 
-- A disk that stays slower still sets the pace after 0.5 s, until its node is avoided. The lag of an avoided node has no bound, so P3 can fail if a second replica of its shards dies.
+- A disk that stays slower still sets the pace after 0.5 s, until its node is [avoided](limiting-disk-or-link.md). The lag of an avoided node has no bound, so P3 can fail if a second replica of its shards dies.
 - A machine with erratic syncs also checkpoints slowly, and the debt from that limits its rate whatever the window is.
 - The estimate is noisy: a checkpoint takes most of a slow disk for a moment, so single readings reach three times the bound.
 

@@ -67,21 +67,33 @@ The replayed loss of a core reached 1 after about 2 s.
 In the simulator, with five nodes, one at half speed leaves 87% and a moving one 79%. A leader with 65% steal time hands over after 0.8 s, with 10 and with 24 nodes for 10 shards, and no transaction fails.
 On 1,000 simulated nodes with 20 shards, nothing moved without a fault, and the reports added 0.02 packets per commit.
 
-## A slow disk or link
+Slowing one of five nodes within one cluster, between two even phases, removes the noise between clusters. On a quiet machine of 32 cores, with phases of 14 s, three runs of 3946d802 kept
+**93, 95 and 91%** of 30,500-33,200/s. In the last, a dead node left 98%, so the nodes may not have been the limit. One run of 0fdc673b before them kept 69% of 24,700/s.
 
-A follower receives and writes the same bytes as a leader. So a node whose disk is the limit stays the limit without any leader, and only two things help.
+A follower receives and writes the same bytes as a leader, so a slow disk or link needs [another remedy](limiting-disk-or-link.md).
+For the same reason the balancer replaced none of package `health`, whose verdict also moves open transactions and relays.
 
-- **Leaving it behind,** as avoidance does for a disk or link that is three times slower than its peers' and under 25 MiB/s. Its lag then has no bound, and after the death of a second replica,
-  fences wait for all of it (P3). Lowering that limit to 1.5 times would trade a promise for throughput, so it was not built.
-- **Moving replicas.** A leader replaced the follower on a node that had lagged four times as much as any other, for a fifth of `timers.rebuild`. In the simulator, with one disk at 40% and 400 txn/s offered,
-  two replicas began to move, the rate stayed at 270-340, and the longest cycle rose from 0.1 to 1.1 s. The cause was not traced; the copies probably starve beside the backlog. It was removed.
+## Moves on twelve machines
 
-For the same reason the balancer replaced none of package `health`, whose verdict also moves open transactions and relays. That has about 1,600 lines, as before. The balancer has 780.
+Those machines moved 11 leaders a second at 120,000 txn/s, and 16 during the initial load. The moves were not yet counted by reason, which `balancer_moves_total` now does.
+
+| Question | Evidence |
+|---|---|
+| Do the moves at the peak gain anything? | Probably. Nodes led 0 to 63 shards, the fewest where the health score was worst, and the loops of most were 50-60% busy. Eight simulated nodes with moving steal time made 66-107 moves in 24 s: 78-97% for relief, the rest for count, none for work. |
+| Do those during the initial load? | No. All loops were 4-7% busy. The nodes with 20-39% steal time gave their leaders away, and later got them back. Only the lag, which added up to 50 points, can explain a load of 72% there. |
+| Is it the bursty work of large batches? | That was the first guess. A test with 12 nodes of 5 loops and two batches per shard and second moved nothing, and neither did five real nodes on busy cores. |
+
+So the lag no longer adds to a load. It had also moved 83 leaders off a slow disk and 35 off a slow link without a gain. **The effect on separate machines is not measured,** and no local run has reproduced their moves.
+
+## Moves beside other features
+
+A build in which every leader moves as often as it may made about 10 moves a second. Each of these `chaos` runs of 20 s passed `verify`, on busy cores:
+`gollard` with snapshots and listings; `gollard` in three zones with `kill-zone`, `empty-disk` and `stop`; `ledger` with increments, snapshots, kills, pauses and partitions;
+`counter` with kills; `hot-account`, pipelined, on two shards; `rings` of up to 100 members. Restores, drains and bursts of dense graphs were not run with it.
 
 ## Still open
 
-- Twelve machines with 0-33% steal time still moved about 15 leaders a second at 120,000 txn/s. The moves are not counted by reason, so the cause and the cost are unknown.
-- A change of speed costs about 2 s at a reduced rate: 1 s to tell it from noise, and 1 s for the moves and for clients to learn of them.
+- A change of speed costs about 2 s at a reduced rate: 1 s to tell it from noise, and 1 s for the moves and for clients to learn of them. Twice the intake and offers per round left the simulator's 79% unchanged.
 - A slower processor without steal time shows only as load. If its only shard saturates it, that shard looks hot by itself, and stays.
 - Shards do not move between the loops of one node. A hot shard's neighbors go to other nodes.
 - A new leader's row cache is cold.

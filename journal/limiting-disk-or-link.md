@@ -1,0 +1,34 @@
+# A disk or link that limits the cluster
+
+**Problem.** Four nodes of two cores commit about 30,000 rows of 1 KB a second. With one disk of 30 MiB/s they kept 51%, and with one link of 200 Mbit/s 30%, although the
+[balancer](leader-balancing.md) moved leaders away and [commits wait only for a quorum](lag-budget.md). A follower gets the same bytes as a leader, and its lag is bounded. Both devices were within the margins of [avoidance](slow-nodes.md).
+
+**Design.** Such a node is now avoided. That moves its leaders and transactions, and leaves it behind. No new rule keeps two current voters: a commit needs a quorum without a backlog, and two replicas of a shard are never avoided.
+[docs/slow-nodes.md](../docs/slow-nodes.md#how-a-node-becomes-slow) has the signals. The difficulty is to tell this node from any node of an even overload.
+
+## What was tried
+
+Each figure is one run of `scripts/measure-balancing.sh` with four nodes, on a machine with other work. Even runs had 25,000-37,000/s.
+
+| Signal | Disk | Link | Otherwise |
+|---|---|---|---|
+| The lag behind most leaders, three times that of the peers, for about 1 s | 83% | 88% | **Four simulated even overloads avoided a healthy node,** because each node in turn lags alone. The link was caught only by the burst at the start. |
+| The same for 2 s more (kept) | 88% | 24% | None of those avoids a node. |
+| Also comparing only with peers that send as many bytes | | | A simulated slow disk was no longer avoided; dropped. |
+| A margin of 4 ms for the benchmark of a saturated link (kept) | | Avoided in about half of the runs | A simulated link of 250 Mbit/s with rows of 120 KB goes from 40% to 100% of the offered rate. |
+| A margin of 8 ms for the round trip, minus the waits for a CPU | | Not avoided | The peers' own round trips were 8 ms or more, and the ratio of 3 was rarely reached. |
+| Only this node delays transactions for a link | | Avoided late, or not | Wrong guess: its peers do so too, for their links to it. |
+| It has done so for 2.5 s, and its round trip is twice that of others (kept) | | Avoided after 4-7 s | |
+
+Flow control hides a slow link well. In the steady state its lag is 30-100 ms and its round trip 22 ms against 8. Its benchmark takes 13-28 ms, of which the discount for CPU waits often leaves 1.
+Once the node is avoided, its lag grows, and that keeps it avoided until it has caught up.
+
+Moving replicas was tried earlier. A leader replaced the follower on a node that had lagged four times as much as any other. In the simulator, with one disk at 40% and 400 txn/s offered,
+the rate stayed at 270-340, and the longest cycle rose from 0.1 to 1.1 s. The copies probably starve beside the backlog. It was removed.
+
+## The price
+
+The lag of an avoided node has no bound. In the simulator, a second node crashed after one had been left behind for 8 s. The longest cycle took **8.8 s, which violates P3,** and a lock holder ended as `UNAVAILABLE`.
+Before, that node would have halved the cluster's rate, and kept both promises. Slower nodes already had this limit. It is a known issue; replacing the replicas of a node that stays behind would bound it in time.
+
+**Tests.** `lagging_node_test.go` in the simulator, whose probes do not queue behind a full link. So only a unit test and the script cover the last signal.
