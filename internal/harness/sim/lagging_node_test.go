@@ -45,7 +45,7 @@ func TestCyclesAreTimelyIfANodeFailsBesideOneThatIsLeftBehind(t *testing.T) {
 	test.runFor(10 * time.Second)
 	require.Empty(t, test.violations)
 	test.faults.crashNode(test.nodes[1])
-	test.runFor(3 * time.Second)
+	test.runFor(6 * time.Second)
 	knownissue.ExpectFailure(t, "A node fails while another is avoided and far behind", func(t require.TestingT) {
 		require.False(t, slices.ContainsFunc(test.violations, func(violation Violation) bool { return violation.Promise == verify.P3 }))
 	})
