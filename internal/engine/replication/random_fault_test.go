@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 var seedCount = flag.Uint64("seeds", 60, "number of seeds that each random test runs")
@@ -238,33 +239,48 @@ func TestRandomFaults(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) { runRandomFaults(t, seed) })
 }
 
-// Long outages and slow copies meet the faults of the retained log.
+// runRetainedLogFaults makes long outages and slow copies meet the faults of the retained log.
+func runRetainedLogFaults(t *testing.T, seed uint64) *faultInjector {
+	f := newFaultInjector(t, seed)
+	f.bulkByteDelay = time.Duration(seed%2) * 5 * time.Millisecond
+	f.diskFaults = append(f.diskFaults,
+		func(node *testNode) {
+			f.crashNode(node)
+			f.runFor(f.drawDuration(8 * time.Second))
+		},
+		func(node *testNode) {
+			f.isolateNode(node.id)
+			f.runFor(f.drawDuration(8 * time.Second))
+		},
+		func(node *testNode) {
+			for shard := range model.ShardID(len(f.shards)) {
+				node.disk.retained.DamageRetainedLog(shard, f.random)
+			}
+		},
+		func(node *testNode) { node.disk.retained.IsNearlyFull = f.random.IntN(3) == 0 },
+	)
+	f.runFaults(50)
+	f.bulkByteDelay = 0
+	f.requireConvergence()
+	require.False(t, f.hasDefects(), f.formatStatuses())
+	return f
+}
+
 func TestRandomRetainedLogFaults(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) {
-		f := newFaultInjector(t, seed)
-		f.bulkByteDelay = time.Duration(seed%2) * 5 * time.Millisecond
-		f.diskFaults = append(f.diskFaults,
-			func(node *testNode) {
-				f.crashNode(node)
-				f.runFor(f.drawDuration(8 * time.Second))
-			},
-			func(node *testNode) {
-				f.isolateNode(node.id)
-				f.runFor(f.drawDuration(8 * time.Second))
-			},
-			func(node *testNode) {
-				for shard := range model.ShardID(len(f.shards)) {
-					node.disk.retained.DamageRetainedLog(shard, f.random)
-				}
-			},
-			func(node *testNode) { node.disk.retained.IsNearlyFull = f.random.IntN(3) == 0 },
-		)
-		f.runFaults(50)
-		f.bulkByteDelay = 0
-		f.requireConvergence()
-		require.False(t, f.hasDefects(), f.formatStatuses())
-		require.Zero(t, f.sumStats().RetainedLogBytes)
-	})
+	runSeeds(t, func(t *testing.T, seed uint64) { require.Zero(t, runRetainedLogFaults(t, seed).sumStats().RetainedLogBytes) })
+}
+
+// About one seed in 250 shows this, so a change of the schedule can hide it in these.
+func TestRetainedLogEndsWithAnInterruptedCopy(t *testing.T) {
+	for _, seed := range []uint64{512, 598, 831, 987, 1002} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			stats := runRetainedLogFaults(t, seed).sumStats()
+			knownissue.ExpectIntermittentFailure(t, "a log stays retained after an interrupted copy", func(t require.TestingT) {
+				require.Zero(t, stats.RetainedLogBytes)
+			})
+		})
+	}
 }
 
 // The load takes credit, so leaders and followers with slow disks have backlogs when the faults occur.

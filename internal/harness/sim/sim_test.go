@@ -36,6 +36,13 @@ func checkRandomRun(t *testing.T, err error) {
 	})
 }
 
+// In this seed, a victim's shard loses a paused leader and then its successor's disk. A change of the schedule can hide that.
+func TestVerifyAcceptsAReleaseThatTheOracleHasSeen(t *testing.T) {
+	result := Run(801024, Options{Verify: true})
+	require.Empty(t, result.Violations)
+	knownissue.ExpectIntermittentFailure(t, "verify reports a false P7", func(t require.TestingT) { require.NoError(t, result.Err()) })
+}
+
 func TestKnownIssueFailsARunAndHidesNoOtherFinding(t *testing.T) {
 	w := newWorld(makeLocalNetworkPlan(3, 3), newRandomSource(0), Options{})
 	w.reportClassifiedViolation(verify.P9, true, "known")
