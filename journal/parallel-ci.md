@@ -30,6 +30,15 @@ and `taskset` confines the step to it. With fewer than 16 cores there is one slo
 `.ci/run quick` runs vet, the linter and the packages that use no real clock. Its tests take 855 core-seconds (228 s on 4 cores). The simulator
 (187 s there) and `replication` (98 s, of which 64 s in sequential tests) are the longest.
 
+## Full runs
+
+| Commit | Seconds on 32 cores | Failures |
+|---|---|---|
+| b578deba | 855 | Six steps, from changes that had been checked only by their own packages' tests. `test_races` took 819 s, and `operator` became a step of its own. |
+| 6f9c4644 | 572, without the real-time part of `test_go` | An expected failure that occurred after its test had ended. A test of probes that assumed their first timer to be on time. |
+
+In the second, the four race steps took 536, 355, 354 and 308 s, the deterministic packages 163 s, the models 92 s and the seeded bugs 87 s. No other step took 40 s.
+
 ## Steps timed alone
 
 Each was run once, on a busy machine. The old script's steps were not timed one by one on 32 cores.

@@ -44,8 +44,9 @@ func TestProbesFinishDuringALongCheckpoint(t *testing.T) {
 	t.Parallel()
 	var probeCount atomic.Int64
 	store := startBlockedCheckpoint(t, func() { probeCount.Add(1) })
+	// The second probe can run 0.8 s into the stall, if the first timer was late. The third cannot run before 1.2 s.
 	require.Eventually(t, func() bool {
-		return probeCount.Load() >= 2 && store.GetStats().ProbeDuration == 0
+		return probeCount.Load() >= 3 && store.GetStats().ProbeDuration == 0
 	}, time.Minute, time.Millisecond)
 	require.Greater(t, store.GetStats().StallDuration, time.Second)
 }
