@@ -35,7 +35,7 @@ and `taskset` confines the step to it. With fewer than 16 cores there is one slo
 | Commit | Seconds on 32 cores | Failures |
 |---|---|---|
 | b578deba | 855 | Six steps, from changes that had been checked only by their own packages' tests. `test_races` took 819 s, and `operator` became a step of its own. |
-| 6f9c4644 | 572, without the real-time part of `test_go` | An expected failure that occurred after its test had ended. A test of probes that assumed their first timer to be on time. |
+| 6f9c4644 | 572, without the real-time part of `test_go` | An expected failure that occurred after its test had ended. A test that expected two probes to take a second, after their interval had become 0.4 s. |
 
 In the second, the four race steps took 536, 355, 354 and 308 s, the deterministic packages 163 s, the models 92 s and the seeded bugs 87 s. No other step took 40 s.
 

@@ -267,7 +267,9 @@ func runRetainedLogFaults(t *testing.T, seed uint64) *faultInjector {
 }
 
 func TestRandomRetainedLogFaults(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) { require.Zero(t, runRetainedLogFaults(t, seed).sumStats().RetainedLogBytes) })
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		require.Zero(t, runRetainedLogFaults(t, seed).sumStats().RetainedLogBytes)
+	})
 }
 
 // About one seed in 250 shows this, so a change of the schedule can hide it in these.
