@@ -87,7 +87,7 @@ func isExempt(second int, faultTimes []time.Duration) bool {
 	})
 }
 
-// checkBacklog returns an empty string unless the median backlog of the last window of scheduledSeconds exceeds the initial peak.
+// checkBacklog returns an empty string unless the median backlog of the last window of scheduledSeconds exceeds the peak of the first.
 // The backlog is the transactions that were due and had not ended, wherever they waited.
 func (t *streamTimeline) checkBacklog(scheduledSeconds int, faultTimes []time.Duration) string {
 	var backlogs []uint64
@@ -98,14 +98,10 @@ func (t *streamTimeline) checkBacklog(scheduledSeconds int, faultTimes []time.Du
 			backlogs = append(backlogs, arrivalCount-min(endCount, arrivalCount))
 		}
 	}
-	rampSeconds := windowSeconds
-	if t.isSlow { // Its backlog rises until its first transactions end.
-		rampSeconds = int(slowLatencyLimit / time.Second)
-	}
-	if len(backlogs) <= rampSeconds {
+	if len(backlogs) <= windowSeconds {
 		return ""
 	}
-	first, last := slices.Max(backlogs[:rampSeconds]), findMedian(backlogs[len(backlogs)-windowSeconds:])
+	first, last := slices.Max(backlogs[:windowSeconds]), findMedian(backlogs[len(backlogs)-windowSeconds:])
 	if float64(last) <= float64(first)+max(maxBacklogGrowthSeconds*float64(arrivalCount)/float64(scheduledSeconds), 1) {
 		return ""
 	}

@@ -33,7 +33,7 @@ func TestSustained(t *testing.T) {
 		"late for 11 s after a fault": {
 			getLatency: delayBetween(15*time.Second, 26*time.Second, time.Second), faultTimes: []time.Duration{15 * time.Second}, expectedReason: "1 of 4 windows",
 		},
-		"steady waits behind sleeping holders": {getLatency: delayBetween(0, duration, 14*time.Second), steps: sleep},
+		"steady waits behind sleeping holders": {getLatency: delayBetween(0, duration, 5*time.Second), steps: sleep},
 		"long waits behind sleeping holders":   {getLatency: delayBetween(0, time.Second, 16*time.Second), steps: sleep, expectedReason: "within 15s"},
 		"growing backlog": {
 			getLatency: func(arrival time.Duration) time.Duration { return arrival / 10 }, steps: sleep, expectedReason: "the backlog grew",

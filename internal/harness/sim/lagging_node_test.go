@@ -32,6 +32,7 @@ func TestLaggingNodeIsAvoidedUntilItHasCaughtUp(t *testing.T) {
 	test.measure(t, 8*time.Second) // This outlasts the first probation.
 	require.Greater(t, test.commitRate, 0.9*lagTestRate)
 	require.Equal(t, health.Avoided, getHealth(slow).Level)
+	require.False(t, slices.Contains(test.listLeaders(), slow))
 
 	slow.resources.disk.device.bytesPerSecond = test.diskBytesPerSecond
 	require.True(t, test.pollUntil(20*time.Second, func() bool { return getHealth(slow).Level == health.Healthy }))
