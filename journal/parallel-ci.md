@@ -36,8 +36,9 @@ and `taskset` confines the step to it. With fewer than 16 cores there is one slo
 |---|---|---|
 | b578deba | 855 | Six steps, from changes that had been checked only by their own packages' tests. `test_races` took 819 s, and `operator` became a step of its own. |
 | 6f9c4644 | 572, without the real-time part of `test_go` | An expected failure that occurred after its test had ended. A test that expected two probes to take a second, after their interval had become 0.4 s. |
+| bfb78ac8 | 692 | None |
 
-In the second, the four race steps took 536, 355, 354 and 308 s, the deterministic packages 163 s, the models 92 s and the seeded bugs 87 s. No other step took 40 s.
+In the last, the four race steps took 530, 371, 358 and 299 s, `test_go` 497 s, the models 88 s and the seeded bugs 77 s. No other step took 40 s.
 
 ## Steps timed alone
 
