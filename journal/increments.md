@@ -18,7 +18,7 @@ A third lock mode, with O'Neil's escrow test. [docs/increments.md](../docs/incre
 | Is a claim tested again? | Yes, as first planned; or no, but refused after a new grant | No. A test is not enough: the claimant may be ordered before a later withdrawal and deposit, after which it fits again. |
 | What does a snapshot get? | The sums of included commits; or their deltas | Deltas. Included and excluded increments interleave in the log. The value at the cut is the first later sum minus its delta. |
 
-These were reasoned, and checked in `spec/increments.pml` (1.4 million states, 15 variants that must fail). Only the chosen side was built.
+These were reasoned, and checked in `spec/increments.pml` (2.2 million states, 17 variants that must fail). Only the chosen side was built.
 
 ## Measurements
 
@@ -72,7 +72,8 @@ After a `SIGKILL` of the first node at that rate, no call failed or was retried,
   The simulator found that in one of 600 runs; the model has no list of held shards.
 - **That every claimed reservation was still pending.** The vote for a failed condition ends one without a log entry. Of two exclusive claims of a row only one succeeds, but two
   increments are compatible, so a resume then withdrew 7 and another call 6 from a balance of 10. A review of the ways in which a reservation ends found that; random runs
-  had not, and the model has no call that fails on another row. Such a claim now restores only the lock.
+  had not, and the model had no call that fails on another row. Such a claim now restores only the lock. The model now has that call, and overdraws the row
+  without this rule, and also if the resume does not count as a grant of its epoch, which refuses a later claim.
 
 ## What stands in the way
 

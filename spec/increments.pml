@@ -1,6 +1,7 @@
 /*
  * The increment mode on one row, whose minimum is 0. Each transaction withdraws 1, deposits 1 or reads. One that does not
  * fit returns its lock and asks for the exclusive mode, which may be downgraded.
+ * A call may fail a condition on another row. Its vote then ends its lock without a log entry, and a resume may pass that condition.
  * This shard is its primary, or prepares and learns of the decision.
  * When all have ended, the committed ones are executed in the order of their order points, and compared with what they
  * read, with the stored row and with a snapshot.
@@ -11,7 +12,7 @@
 #define NOBODY TXNS
 #define INITIAL_VALUE 1
 #ifndef FAULTS
-#define FAULTS 3 /* leader losses, moves, resumes, victims and snapshots together */
+#define FAULTS 3 /* leader losses, moves, resumes, victims, failed conditions and snapshots together */
 #endif
 
 #define SHARED 1
@@ -22,12 +23,13 @@
 /* Phases. */
 #define ASKING 0
 #define GRANTED 1
-#define ORDERED 2
-#define STAGED 3
-#define PROPOSED 4
-#define PREPARED 5
-#define COMMITTED 6
-#define ABORTED 7
+#define VOTING 2 /* The call has failed on another row. */
+#define ORDERED 3
+#define STAGED 4
+#define PROPOSED 5
+#define PREPARED 6
+#define COMMITTED 7
+#define ABORTED 8
 #define HAS_ENDED(txn) (phase[txn] >= COMMITTED)
 
 /* Commands. */
@@ -197,8 +199,17 @@ inline check_history() {
 
 #ifdef BUG_CLAIM_WITHOUT_RESERVATION
 #define RESTORE(txn) held[txn] = mode[txn]
-#else
+#elif defined(BUG_VOTER_RECLAIMS_RESERVATION)
 #define RESTORE(txn) held[txn] = mode[txn]; WHEN(mode[txn] == INCREMENT, INSERT(reserved, txn))
+#else
+#define RESTORE(txn) held[txn] = mode[txn]; WHEN(mode[txn] == INCREMENT && phase[txn] != VOTING, INSERT(reserved, txn))
+#endif
+
+#define OBSERVE_GRANT(txn) granted_mode = (granted_mode == 0 || granted_mode == mode[txn] -> mode[txn] : EXCLUSIVE)
+#ifdef BUG_RESUME_IS_NO_GRANT
+#define OBSERVE_RESUME(txn) skip
+#else
+#define OBSERVE_RESUME(txn) OBSERVE_GRANT(txn)
 #endif
 
 #ifdef BUG_REPEAT_DECISION
@@ -225,7 +236,7 @@ inline check_history() {
 #define TXN_ACTIONS(txn) \
 	/* The lock is granted by its mode. Its reply waits for the test. */ \
 	:: ACTION(phase[txn] == ASKING && held[txn] == 0 && HAS_CALLED(txn) && !IS_BLOCKED(txn), \
-		held[txn] = mode[txn]; granted_mode = (granted_mode == 0 || granted_mode == mode[txn] -> mode[txn] : EXCLUSIVE); \
+		held[txn] = mode[txn]; OBSERVE_GRANT(txn); \
 		if \
 		:: mode[txn] != INCREMENT && staged_txn != NOBODY -> seen[txn] = seen[staged_txn] + delta[staged_txn]; dependency[txn] = staged_txn \
 		:: mode[txn] != INCREMENT && staged_txn == NOBODY -> seen[txn] = READ_VALUE; dependency[txn] = last_writer \
@@ -246,9 +257,9 @@ inline check_history() {
 		:: base_value + delta[txn] >= 0 -> mode[txn] = INCREMENT; INSERT(reserved, txn); dependency[txn] = base_writer \
 		:: else -> mode[txn] = SHARED; seen[txn] = logged_value; dependency[txn] = last_writer; delta[txn] = 0 \
 		fi; \
-		held[txn] = mode[txn]; granted_mode = (granted_mode == 0 || granted_mode == mode[txn] -> mode[txn] : EXCLUSIVE)) \
+		held[txn] = mode[txn]; OBSERVE_GRANT(txn)) \
 	:: ACTION(phase[txn] == GRANTED, phase[txn] = ORDERED; serial_order[ordered_count] = txn; ordered_count++) \
-	:: ACTION((phase[txn] == GRANTED || phase[txn] == ORDERED || phase[txn] == STAGED || phase[txn] == PREPARED), abort(txn)) \
+	:: ACTION((phase[txn] == GRANTED || phase[txn] == VOTING || phase[txn] == ORDERED || phase[txn] == STAGED || phase[txn] == PREPARED), abort(txn)) \
 	:: ACTION(phase[txn] == ORDERED && MAY_FINISH(txn) && delta[txn] == 0 && (dependency[txn] == NOBODY || phase[dependency[txn] % TXNS] == COMMITTED), \
 		phase[txn] = COMMITTED; release(txn)) \
 	:: ACTION(phase[txn] == ORDERED && MAY_FINISH(txn) && delta[txn] != 0 && mode[txn] == EXCLUSIVE && staged_txn == NOBODY, \
@@ -262,6 +273,11 @@ inline check_history() {
 	:: ACTION(CONTAINS(claimable, txn) && !IS_TAKEN(txn) && !IS_BLOCKED(txn), REACH(lock_reclaimed); REMOVE(claimable, txn); RESTORE(txn)) \
 	:: ACTION(fault_count < FAULTS && phase[txn] == GRANTED && held[txn] != 0, fault_count++; phase[txn] = ABORTED; FENCE(txn)) \
 	:: ACTION(CONTAINS(fenced, txn), REMOVE(fenced, txn); release(txn)) \
+	:: ACTION(fault_count < FAULTS && phase[txn] == GRANTED && mode[txn] == INCREMENT, fault_count++; phase[txn] = VOTING) \
+	:: ACTION(phase[txn] == VOTING && held[txn] != 0, REACH(vote_ended_reservation); release(txn)) \
+	/* The resume runs the steps again. A lock without a reservation is tested. */ \
+	:: ACTION(phase[txn] == VOTING && held[txn] != 0, OBSERVE_RESUME(txn); \
+		if :: CONTAINS(reserved, txn) -> phase[txn] = GRANTED :: else -> REACH(resume_tested_again); phase[txn] = ASKING fi) \
 	/* A new owner finds the lock and the reservation of the old one. */ \
 	:: ACTION(fault_count < FAULTS && phase[txn] == GRANTED && held[txn] == INCREMENT, fault_count++; REPEAT_REQUEST(txn))
 
