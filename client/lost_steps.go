@@ -58,7 +58,7 @@ func (t *Txn) inferRows(primaryKey string, steps []*pb.Step) ([]Row, error) {
 	rows := make([]Row, len(steps))
 	for index, step := range steps {
 		switch StepKind(step.Kind) {
-		case StepPut, StepExpect, StepIncrement:
+		case StepPut, StepExpect, StepExpectExists, StepIncrement:
 			rows[index].Exists = true
 		case StepDelete, StepExpectAbsent:
 		default:

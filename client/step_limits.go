@@ -11,7 +11,7 @@ type stepEffect struct {
 
 // getLockMode returns the mode in which the step may need its row.
 func (s *Step) getLockMode() LockMode {
-	if s.Kind == StepRead || s.Kind == StepExpect || s.Kind == StepExpectAbsent {
+	if s.Kind == StepRead || s.Kind == StepExpect || s.Kind == StepExpectAbsent || s.Kind == StepExpectExists {
 		return Shared
 	}
 	return Exclusive

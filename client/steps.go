@@ -23,6 +23,7 @@ const (
 	StepExpectAbsent
 	StepAdd
 	StepIncrement
+	StepExpectExists
 )
 
 func (k StepKind) isWrite() bool {
@@ -56,6 +57,9 @@ func Expect(key string, value []byte) Step { return Step{Kind: StepExpect, Key: 
 
 // ExpectAbsent returns a step that fails if key exists.
 func ExpectAbsent(key string) Step { return Step{Kind: StepExpectAbsent, Key: key} }
+
+// ExpectExists returns a step that fails unless key exists, with any value.
+func ExpectExists(key string) Step { return Step{Kind: StepExpectExists, Key: key} }
 
 // Add returns a step that adds delta to the decimal int64 in key, which is 0 for an
 // absent row. It fails if the row has another value, or if the sum overflows.

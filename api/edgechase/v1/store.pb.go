@@ -168,7 +168,7 @@ func (Operation) EnumDescriptor() ([]byte, []int) {
 	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{1}
 }
 
-// StepKind is what a step does. READ and EXPECT lock in shared mode, INCREMENT in increment mode, and the others in exclusive mode.
+// StepKind is what a step does. READ and the EXPECT kinds lock in shared mode, INCREMENT in increment mode, and the others in exclusive mode.
 type StepKind int32
 
 const (
@@ -187,6 +187,8 @@ const (
 	// ADD that returns no sum, and does not wait for other increments of the row while its bounds hold
 	// whichever of them commit. Otherwise, or if the transaction also uses the row in another way, it locks like ADD.
 	StepKind_STEP_KIND_INCREMENT StepKind = 8
+	// Fail unless the row exists, with any value.
+	StepKind_STEP_KIND_EXPECT_EXISTS StepKind = 9
 )
 
 // Enum value maps for StepKind.
@@ -201,6 +203,7 @@ var (
 		6: "STEP_KIND_EXPECT_ABSENT",
 		7: "STEP_KIND_ADD",
 		8: "STEP_KIND_INCREMENT",
+		9: "STEP_KIND_EXPECT_EXISTS",
 	}
 	StepKind_value = map[string]int32{
 		"STEP_KIND_UNSPECIFIED":     0,
@@ -212,6 +215,7 @@ var (
 		"STEP_KIND_EXPECT_ABSENT":   6,
 		"STEP_KIND_ADD":             7,
 		"STEP_KIND_INCREMENT":       8,
+		"STEP_KIND_EXPECT_EXISTS":   9,
 	}
 )
 
@@ -1538,7 +1542,8 @@ type Reply struct {
 	TxnId string `protobuf:"bytes,3,opt,name=txn_id,json=txnId,proto3" json:"txn_id,omitempty"`
 	Age   uint64 `protobuf:"fixed64,4,opt,name=age,proto3" json:"age,omitempty"`
 	// The values of Call.keys, in the same order. For OPERATION_COMMIT_STEPS, each step's row after that step,
-	// without the value for a PUT or a successful EXPECT. With OUTCOME_CONDITION_FAILED, the last is the failed step's.
+	// without the value for a PUT, an INCREMENT, or a successful EXPECT or EXPECT_EXISTS.
+	// With OUTCOME_CONDITION_FAILED, the last is the failed step's.
 	// A repeated call that its previous node had committed has none.
 	Rows []*Row `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
 	// Explains an error outcome to a person. It may be empty.
@@ -2368,7 +2373,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x17OPERATION_LOCK_IN_ORDER\x10\n" +
 	"\x12\x1a\n" +
 	"\x16OPERATION_COMMIT_STEPS\x10\v\x12\x15\n" +
-	"\x11OPERATION_SUSPEND\x10\f*\xe0\x01\n" +
+	"\x11OPERATION_SUSPEND\x10\f*\xfd\x01\n" +
 	"\bStepKind\x12\x19\n" +
 	"\x15STEP_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTEP_KIND_READ\x10\x01\x12\x1d\n" +
@@ -2378,7 +2383,8 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x10STEP_KIND_EXPECT\x10\x05\x12\x1b\n" +
 	"\x17STEP_KIND_EXPECT_ABSENT\x10\x06\x12\x11\n" +
 	"\rSTEP_KIND_ADD\x10\a\x12\x17\n" +
-	"\x13STEP_KIND_INCREMENT\x10\b*\xd1\x02\n" +
+	"\x13STEP_KIND_INCREMENT\x10\b\x12\x1b\n" +
+	"\x17STEP_KIND_EXPECT_EXISTS\x10\t*\xd1\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x17\n" +

@@ -58,6 +58,12 @@ func isAddition(kind pb.StepKind) bool {
 	return kind == pb.StepKind_STEP_KIND_ADD || kind == pb.StepKind_STEP_KIND_INCREMENT
 }
 
+// omitsValue reports whether the result of a successful step has no value.
+func omitsValue(kind pb.StepKind) bool {
+	return kind == pb.StepKind_STEP_KIND_PUT || kind == pb.StepKind_STEP_KIND_INCREMENT ||
+		kind == pb.StepKind_STEP_KIND_EXPECT || kind == pb.StepKind_STEP_KIND_EXPECT_EXISTS
+}
+
 // findPrimaryKey returns the key that call names, or else that of the last step that writes, or else of the first write, or nil.
 // It must depend on nothing but call: a client asks only that shard after a lost reply, and repeats a call that it has not committed.
 func findPrimaryKey(call *pb.Call) []byte {
@@ -94,7 +100,7 @@ func checkSteps(steps []*pb.Step) ending {
 		switch end := checkKey("steps", index, step.GetKey()); {
 		case end.outcome != model.OutcomeOpen:
 			return end
-		case step.GetKind() < pb.StepKind_STEP_KIND_READ || step.GetKind() > pb.StepKind_STEP_KIND_INCREMENT:
+		case step.GetKind() < pb.StepKind_STEP_KIND_READ || step.GetKind() > pb.StepKind_STEP_KIND_EXPECT_EXISTS:
 			return makeInvalid("steps[%d]: kind %d is not defined", index, step.GetKind())
 		case len(step.GetValue()) > model.MaxValueBytes:
 			return makeInvalid("steps[%d]: value has %d bytes; the limit is %d", index, len(step.GetValue()), model.MaxValueBytes)
@@ -186,7 +192,7 @@ func (p *stepProgram) runSteps(storedValues []model.Value) (hasSkipped bool) {
 			p.failure = fmt.Sprintf("steps[%d]: key %q %s", index, row.key, cause)
 			break
 		}
-		if kind := step.GetKind(); kind == pb.StepKind_STEP_KIND_PUT || kind == pb.StepKind_STEP_KIND_EXPECT || kind == pb.StepKind_STEP_KIND_INCREMENT {
+		if omitsValue(step.GetKind()) {
 			p.results[len(p.results)-1].Data = nil
 		}
 	}
@@ -200,11 +206,11 @@ func (p *stepProgram) runStep(step *pb.Step, row *stepRow) (cause string) {
 		row.value, row.isWritten = model.Value{Data: step.GetValue(), Exists: true}, true
 	case pb.StepKind_STEP_KIND_DELETE:
 		row.value, row.isWritten = model.Value{}, true
-	case pb.StepKind_STEP_KIND_EXPECT:
+	case pb.StepKind_STEP_KIND_EXPECT, pb.StepKind_STEP_KIND_EXPECT_EXISTS:
 		if !row.value.Exists {
 			return "does not exist"
 		}
-		if !bytes.Equal(row.value.Data, step.GetValue()) {
+		if step.GetKind() == pb.StepKind_STEP_KIND_EXPECT && !bytes.Equal(row.value.Data, step.GetValue()) {
 			return fmt.Sprintf("has value %.40q, expected %.40q", row.value.Data, step.GetValue())
 		}
 	case pb.StepKind_STEP_KIND_EXPECT_ABSENT:

@@ -122,8 +122,8 @@ func (e *execution) startStep() (isComplete bool) {
 	}
 	e.steps = e.steps[1:]
 	switch step.Op {
-	case trace.OpAdd:
-		err := e.record.addDelta(step)
+	case trace.OpAdd, trace.OpExpectExists:
+		err := e.record.applyStep(step)
 		if err == nil {
 			return true
 		}
@@ -223,7 +223,7 @@ func (e *execution) startCommit() {
 func (e *execution) startRollback(cause error) {
 	e.record.Finish = history.FinishRollback
 	e.record.FinishTime = e.loop.clock.getUnixMicro()
-	if e.record.err = cause; errors.Is(cause, errOutOfBounds) {
+	if e.record.err = cause; errors.Is(cause, errConditionFailed) {
 		e.record.err = nil
 	}
 	e.txn.Rollback()

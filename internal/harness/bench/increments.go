@@ -99,17 +99,20 @@ func (e *execution) finishIncrements(isCanceled bool) {
 	}
 }
 
-// errOutOfBounds rolls a transaction back without failing the run.
-var errOutOfBounds = errors.New("the sum is out of bounds")
+// errConditionFailed rolls a transaction back without failing the run.
+var errConditionFailed = errors.New("a sum is out of bounds, or an expected row does not exist")
 
-// isOutOfBounds reports whether err is the failure of an increment's bound, and not that of a row without a number.
-func (e *execution) isOutOfBounds(err error) bool {
+// isExpectedFailure reports whether err is the failure of an expect_exists or of an increment's bound, and not that of a row without a number.
+func (e *execution) isExpectedFailure(err error) bool {
 	failure, isCondition := errors.AsType[*client.ConditionError](err)
+	if isCondition && !failure.Row.Exists { // No add or insert fails for an absent row.
+		return true
+	}
 	if !isCondition || failure.StepIndex < e.sentStepCount-len(e.record.Increments) {
 		return false
 	}
 	_, parseErr := strconv.ParseInt(string(failure.Row.Value), 10, 64)
-	return parseErr == nil || !failure.Row.Exists
+	return parseErr == nil
 }
 
 // applyIncrements follows the end of a commit that has succeeded, or whose outcome is unknown.

@@ -17,10 +17,14 @@ type PipelinedTxn interface {
 	LockPoint() uint64
 }
 
-// countPipelinedSteps counts the leading locks, adds and increments. A lock with a limit needs a call of its own.
+func needsLockedRow(step *trace.Step) bool {
+	return step.Op == trace.OpAdd || step.Op == trace.OpExpectExists
+}
+
+// countPipelinedSteps counts the leading steps on rows. A lock with a limit needs a call of its own.
 func countPipelinedSteps(steps []trace.Step) int {
 	return slices.IndexFunc(steps, func(step trace.Step) bool {
-		return step.Op != trace.OpAdd && step.Op != trace.OpIncrement && (step.Op != trace.OpLock || step.Duration > 0 || step.CancelAfter > 0)
+		return !needsLockedRow(&step) && step.Op != trace.OpIncrement && (step.Op != trace.OpLock || step.Duration > 0 || step.CancelAfter > 0)
 	})
 }
 
@@ -87,6 +91,8 @@ func (e *execution) startPipelinedCommit(calls []history.LockCall, steps []trace
 		for stepIndex := range steps {
 			if step := &steps[stepIndex]; step.Op == trace.OpAdd && step.Key == calls[index].Key {
 				sent = e.appendAddSteps(sent, step)
+			} else if step.Op == trace.OpExpectExists && step.Key == calls[index].Key {
+				sent = append(sent, client.ExpectExists(step.Key))
 			}
 		}
 	}
@@ -108,8 +114,8 @@ func (e *execution) applyAdds(isOfCall bool) error {
 	for index := range e.steps {
 		step := &e.steps[index]
 		hasKey := func(call history.LockCall) bool { return call.Key == step.Key }
-		if step.Op == trace.OpAdd && isOfCall == (isFirstCall || slices.ContainsFunc(calls, hasKey)) {
-			if err := e.record.addDelta(step); err != nil {
+		if (step.Op == trace.OpAdd || !isOfCall && needsLockedRow(step)) && isOfCall == (isFirstCall || slices.ContainsFunc(calls, hasKey)) {
+			if err := e.record.applyStep(step); err != nil {
 				return err
 			}
 		}
@@ -120,14 +126,14 @@ func (e *execution) applyAdds(isOfCall bool) error {
 // handlePipelinedResult computes the writes from the rows that were read, so that later reads check the node's sums.
 func (e *execution) handlePipelinedResult(rows []client.Row, err error) {
 	attempt := &e.record
-	isCanceled, isOutOfBounds := e.isCallCanceled || errors.Is(err, client.ErrClosed), e.isOutOfBounds(err)
+	isCanceled, isExpectedFailure := e.isCallCanceled || errors.Is(err, client.ErrClosed), e.isExpectedFailure(err)
 	e.finishLockCalls(rows[:min(e.keyCount, len(rows))], isCanceled)
 	_ = e.applyAdds(true) // The node has checked the same sums and inserts.
 	e.finishIncrements(isCanceled)
 	e.keyCount, e.sentStepCount, attempt.Writes = 0, 0, attempt.Writes[:0]
 	attempt.encodeWrites()
 	if errors.Is(err, client.ErrConditionFailed) { // Without Options.Pipeline, an invalid add is rolled back.
-		if attempt.Finish, attempt.Writes, attempt.Increments = history.FinishRollback, nil, nil; isOutOfBounds {
+		if attempt.Finish, attempt.Writes, attempt.Increments = history.FinishRollback, nil, nil; isExpectedFailure {
 			err = nil
 		}
 		e.finishAttempt(model.OutcomeRolledBack, err)

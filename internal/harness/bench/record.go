@@ -81,6 +81,17 @@ func (r *record) findLock(key string) *history.LockCall {
 	return nil
 }
 
+// applyStep applies an add or an expect_exists step, whose row is locked.
+func (r *record) applyStep(step *trace.Step) error {
+	if step.Op == trace.OpAdd {
+		return r.addDelta(step)
+	}
+	if !r.findLock(step.Key).Value.Exists {
+		return errConditionFailed
+	}
+	return nil
+}
+
 // addDelta applies an add step to a locked row, on top of the attempt's earlier changes to it.
 func (r *record) addDelta(step *trace.Step) error {
 	key, delta := step.Key, step.Delta
@@ -102,7 +113,7 @@ func (r *record) addDelta(step *trace.Step) error {
 		return fmt.Errorf("row %q: %d plus delta %d overflows int64", key, value, delta)
 	}
 	if minimum, maximum := step.GetBounds(); value+delta < minimum || value+delta > maximum {
-		return errOutOfBounds
+		return errConditionFailed
 	}
 	r.changes[index].newValue += delta
 	r.changes[index].valueBytes = step.ValueBytes

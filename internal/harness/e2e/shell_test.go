@@ -35,6 +35,7 @@ func testShellScripts(t *testing.T, f *fixture) {
 			"\"n\" = \"1\"\nCOMMITTED\nOK\nQUEUED\nQUEUED\nQUEUED\n\"n\" = \"0\"\nCOMMITTED\n" +
 				"edgechase: line 7: CONDITION_FAILED: steps[0]: key \"n\" would be -1, below the minimum of 0\n", 1,
 		},
+		{"expect-exists m\nexpect-exists absent\n", "COMMITTED\nedgechase: line 2: CONDITION_FAILED: steps[0]: key \"absent\" does not exist\n", 1},
 		{"timeout nowait\nget held\n", "OK\nedgechase: line 2: LOCK_NOT_AVAILABLE: " + conflict + "\n", 1},
 	} {
 		command, output := f.startShell(t, test.script)

@@ -65,15 +65,17 @@ func testStepsSeeEarlierWrites(t *testing.T, f *fixture) {
 	rows, err := txn.CommitSteps(t.Context(), []client.Step{
 		client.Expect("{2}deleted", []byte("40")), client.Delete("{2}deleted"), client.ExpectAbsent("{2}deleted"),
 		client.Put("{4}large", make([]byte, client.MaxValueBytes)), client.Add("{1}sum", 1), client.Add("{1}sum", 1).WithMaximum(42), client.Read("{1}sum"),
+		client.ExpectExists("{3}buffered"),
 	})
 	require.NoError(t, err)
 	sum := client.Row{Value: []byte("42"), Exists: true}
-	require.Equal(t, []client.Row{{Exists: true}, {}, {}, {Exists: true}, {Value: []byte("41"), Exists: true}, sum, sum}, rows)
+	require.Equal(t, []client.Row{{Exists: true}, {}, {}, {Exists: true}, {Value: []byte("41"), Exists: true}, sum, sum, {Exists: true}}, rows)
 	require.ErrorIs(t, txn.Commit(t.Context()), client.ErrTxnDone)
 
 	for expected, step := range map[string]client.Step{
 		`CONDITION_FAILED: steps[1]: key "{1}sum" has value "42", expected "7"`: client.Expect("{1}sum", []byte("7")),
 		"does not exist":                       client.Expect("{2}deleted", nil),
+		`"{2}deleted" does not exist`:          client.ExpectExists("{2}deleted"),
 		"exists":                               client.ExpectAbsent("{1}sum"),
 		"would be 43, above the maximum of 42": client.Add("{1}sum", 1).WithMaximum(42),
 		"overflows int64":                      client.Add("{1}sum", 1<<63-1),

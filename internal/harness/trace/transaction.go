@@ -22,9 +22,10 @@ const (
 	OpCommit
 	OpRollback
 	OpIncrement
+	OpExpectExists
 )
 
-var opNames = [...]string{"", "lock", "add", "sleep", "barrier", "commit", "rollback", "increment"}
+var opNames = [...]string{"", "lock", "add", "sleep", "barrier", "commit", "rollback", "increment", "expect_exists"}
 
 // String returns the op as a trace spells it.
 func (o Op) String() string { return opNames[o] }
@@ -34,7 +35,7 @@ type Step struct {
 	Op      Op
 	Mode    model.Mode // of a lock
 	Parties int32      // of a barrier
-	// Key is the row of a lock, an add or an increment, or the name of a barrier.
+	// Key is the row of the step, or the name of a barrier.
 	Key   string
 	Delta int64
 	// Minimum and Maximum, unless they are nil, bound the sum of an increment.

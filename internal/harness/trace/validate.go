@@ -14,11 +14,12 @@ var stepFieldNames = [...]string{
 }
 
 var fieldsByOp = [len(opNames)]struct{ required, optional stepField }{
-	OpLock:      {required: fieldKey | fieldMode, optional: fieldTimeout | fieldCancelAfter},
-	OpAdd:       {required: fieldKey | fieldDelta, optional: fieldValueBytes | fieldInsert},
-	OpIncrement: {required: fieldKey | fieldDelta, optional: fieldMinimum | fieldMaximum},
-	OpSleep:     {required: fieldDuration},
-	OpBarrier:   {required: fieldName | fieldParties},
+	OpLock:         {required: fieldKey | fieldMode, optional: fieldTimeout | fieldCancelAfter},
+	OpAdd:          {required: fieldKey | fieldDelta, optional: fieldValueBytes | fieldInsert},
+	OpIncrement:    {required: fieldKey | fieldDelta, optional: fieldMinimum | fieldMaximum},
+	OpExpectExists: {required: fieldKey},
+	OpSleep:        {required: fieldDuration},
+	OpBarrier:      {required: fieldName | fieldParties},
 }
 
 func (f stepField) getFirstName() string { return stepFieldNames[bits.TrailingZeros16(uint16(f))] }
@@ -62,12 +63,14 @@ func validateTransaction(transaction *Transaction) error {
 
 // validateReferences checks each step against the steps before it.
 func validateReferences(steps []Step) error {
-	exclusiveKeys, barrierNames, lastAdds := map[string]bool{}, map[string]bool{}, map[string]*Step{}
+	lockModes, barrierNames, lastAdds := map[string]model.Mode{}, map[string]bool{}, map[string]*Step{}
 	for index := range steps {
 		switch step := &steps[index]; {
-		case step.Op == OpLock && step.Mode == model.Exclusive:
-			exclusiveKeys[step.Key] = true
-		case step.Op == OpAdd && !exclusiveKeys[step.Key]:
+		case step.Op == OpLock:
+			lockModes[step.Key] = max(lockModes[step.Key], step.Mode)
+		case step.Op == OpExpectExists && (lockModes[step.Key] == 0 || lastAdds[step.Key] != nil):
+			return fmt.Errorf("steps[%d].key: expect_exists of %q must follow a lock on it, and precede any add to it", index, step.Key)
+		case step.Op == OpAdd && lockModes[step.Key] != model.Exclusive:
 			return fmt.Errorf("steps[%d].key: add to %q needs an earlier exclusive lock on it", index, step.Key)
 		case step.Op == OpAdd && lastAdds[step.Key] != nil && (step.IsInsert || lastAdds[step.Key].IsInsert):
 			return fmt.Errorf("steps[%d].key: an insert of %q must be the only add to it", index, step.Key)

@@ -81,6 +81,8 @@ func encodeStep(encoder *jx.Encoder, step *Step) {
 		if step.Maximum != nil {
 			encodeInteger(encoder, "maximum", *step.Maximum)
 		}
+	case OpExpectExists:
+		encodeString(encoder, "key", step.Key)
 	case OpSleep:
 		encodeInteger(encoder, "duration_us", step.Duration.Microseconds())
 	case OpBarrier:

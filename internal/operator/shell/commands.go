@@ -39,6 +39,7 @@ func listCommands() []command {
 		{"add", "KEY DELTA [MIN [MAX]]", 2, 4, (*Shell).runAdd, "add to a decimal integer, unless the sum is out of bounds"},
 		{"increment", "KEY DELTA [MIN [MAX]]", 2, 4, (*Shell).runIncrement, "add without a result, and without waiting for other increments"},
 		{"expect", "KEY [VALUE]", 1, 2, (*Shell).runExpect, "fail unless the row has VALUE or, without VALUE, is absent"},
+		{"expect-exists", "KEY", 1, 1, (*Shell).runExpectExists, "fail unless the row exists, with any value"},
 		{"pipeline", "", 0, 0, (*Shell).runPipeline, "queue the next commands, and send them with commit in one call"},
 		{"snapshot", "[PREFIX]", 0, 1, (*Shell).runSnapshot, "start a read-only transaction, in which get and scan take no locks"},
 		{"scan", "[PREFIX [LIMIT [AFTER]]]", 0, 3, (*Shell).runScan, "list rows in key order, from a snapshot"},

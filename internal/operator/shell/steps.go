@@ -9,7 +9,7 @@ import (
 	"github.com/edgechase/edgechase/client"
 )
 
-var errNoPipeline = fmt.Errorf("%w: inside a transaction, expect, add and increment must follow pipeline", ErrInvalidCommand)
+var errNoPipeline = fmt.Errorf("%w: inside a transaction, expect, expect-exists, add and increment must follow pipeline", ErrInvalidCommand)
 
 func (s *Shell) runPipeline(context.Context, []string) error {
 	switch {
@@ -29,6 +29,10 @@ func (s *Shell) runExpect(ctx context.Context, arguments []string) error {
 		return s.runStep(ctx, client.ExpectAbsent(arguments[0]))
 	}
 	return s.runStep(ctx, client.Expect(arguments[0], []byte(arguments[1])))
+}
+
+func (s *Shell) runExpectExists(ctx context.Context, arguments []string) error {
+	return s.runStep(ctx, client.ExpectExists(arguments[0]))
 }
 
 func (s *Shell) runAdd(ctx context.Context, arguments []string) error {
