@@ -1,8 +1,9 @@
-// Command clientbench times the calls that "edgechase bench" does not: lock calls on many shards
-// through each client interface, and a hot row through the blocking one. It prints one line per case.
+// Command clientbench times the calls that "edgechase bench" does not: lock calls on many shards through each
+// client interface, and hot rows and ledger traffic through the blocking one. It prints one line per case.
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -21,14 +22,20 @@ type benchmark struct {
 func main() {
 	configPath := flag.String("config", "cluster.yaml", "path of the cluster's configuration")
 	duration := flag.Duration("duration", time.Second, "duration of each case")
+	firstAddress := flag.String("first-address", "", "client address that replaces that of the first node, to bypass its delay proxy")
 	flag.Parse()
-	if err := runGroups(context.Background(), *configPath, *duration, flag.Args()); err != nil {
+	if err := runGroups(context.Background(), *configPath, *firstAddress, *duration, flag.Args()); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func runGroups(ctx context.Context, configPath string, duration time.Duration, names []string) error {
-	store, err := client.ConnectConfig(ctx, configPath)
+func runGroups(ctx context.Context, configPath, firstAddress string, duration time.Duration, names []string) error {
+	options, err := client.LoadOptions(configPath)
+	if err != nil {
+		return err
+	}
+	options.Addresses[0] = cmp.Or(firstAddress, options.Addresses[0])
+	store, err := client.Connect(ctx, options)
 	if err != nil {
 		return err
 	}
@@ -38,10 +45,11 @@ func runGroups(ctx context.Context, configPath string, duration time.Duration, n
 		"locks": b.measureLockCalls, "interactive": b.measureInteractiveRow, "pipelined": b.measurePipelinedRow,
 	}
 	for _, name := range names {
-		if groups[name] == nil {
-			return fmt.Errorf("group %q is not locks, interactive or pipelined", name)
+		measure := groups[name]
+		if measure == nil {
+			measure = func(ctx context.Context) error { return b.measureLedgerCase(ctx, name) }
 		}
-		if err := groups[name](ctx); err != nil {
+		if err := measure(ctx); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
