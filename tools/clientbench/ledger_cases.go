@@ -3,10 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/edgechase/edgechase/client"
@@ -21,18 +19,13 @@ func listLedgerCases(t table) map[string][]*stream {
 	uniformTransfers, feeLast := t.planTransfers(drawUniform, farMinimum), t.planFees(1, 2)
 	feeKey, otherKey, tariffKey := t.getFeeKey(0), t.formatKey(1, "other", 0), t.getTariffKey()
 	const hold = 3 * time.Millisecond
-	var cyclePlanCount atomic.Int64
 	interferingStreams := []*stream{
 		{name: "holder", rate: 3, makePlan: repeatPlan(plan{heldKeys: []string{feeKey}, hold: hold, steps: []client.Step{client.Add(feeKey, 1)}})},
 		{name: "reader", rate: 3, makePlan: repeatPlan(plan{readKeys: []string{feeKey}})},
-		// Two clients lock the rows in opposite orders. They conflict, so they also end and begin at about the same time.
-		{name: "cycle", clientCount: 2, pause: 300 * time.Millisecond, makePlan: func() plan {
-			keys := []string{feeKey, otherKey}
-			if cyclePlanCount.Add(1)%2 == 0 {
-				slices.Reverse(keys)
-			}
-			return plan{heldKeys: keys, hold: hold, steps: []client.Step{client.Add(feeKey, 1)}}
-		}},
+		{name: "cycle", clientCount: 1, pause: 200 * time.Millisecond, makePlan: repeatPlan(plan{
+			heldKeys: []string{otherKey}, steps: []client.Step{client.Add(feeKey, 1)},
+			opponent: &plan{heldKeys: []string{feeKey}, steps: []client.Step{client.Add(otherKey, 1)}},
+		})},
 	}
 	return map[string][]*stream{
 		"uniform":          makeClosedLoop(1024, uniformTransfers),

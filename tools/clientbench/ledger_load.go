@@ -28,6 +28,9 @@ type plan struct {
 	heldKeys, readKeys []string
 	hold               time.Duration
 	steps              []client.Step
+	// opponent, unless it is nil, begins once the first attempt has those locks. The steps are sent when it has its own, and closes isLocked.
+	opponent *plan
+	isLocked chan struct{}
 }
 
 // stream is an open loop if rate is positive, and otherwise a closed loop whose clients pause between their transactions.
@@ -70,7 +73,7 @@ func (b *benchmark) runStreams(ctx context.Context, duration time.Duration, stre
 		for range s.clientCount {
 			clients.Go(func() (err error) {
 				for ; err == nil && time.Now().Before(l.endTime); time.Sleep(min(s.pause, time.Until(l.endTime))) {
-					err = l.runPlan(loadContext, s, time.Now())
+					err = l.runPlan(loadContext, s, s.makePlan(), time.Now())
 				}
 				return err
 			})
@@ -87,30 +90,48 @@ func (l *load) runOpenLoop(ctx context.Context, s *stream) error {
 	for next := time.Now(); next.Before(l.endTime); next = next.Add(time.Duration(rand.ExpFloat64() / s.rate * float64(time.Second))) {
 		time.Sleep(time.Until(next))
 		arrivalTime := next
-		transactions.Go(func() error { return l.runPlan(ctx, s, arrivalTime) })
+		transactions.Go(func() error { return l.runPlan(ctx, s, s.makePlan(), arrivalTime) })
 	}
 	return transactions.Wait()
 }
 
-func (l *load) runPlan(ctx context.Context, s *stream, arrivalTime time.Time) error {
-	p, attemptCount := s.makePlan(), 0
-	err := l.store.RunTransaction(ctx, client.TxnOptions{Class: s.name}, func(txn *client.Txn) (err error) {
-		attemptCount++
-		for index, key := range slices.Concat(p.heldKeys, p.readKeys) {
-			lockRow := txn.Get
-			if index < len(p.heldKeys) {
-				lockRow = txn.GetForUpdate
-			}
-			if _, err := lockRow(ctx, key); err != nil {
-				return err
-			}
-			time.Sleep(p.hold)
+func (p *plan) lockRows(ctx context.Context, txn *client.Txn) error {
+	for index, key := range slices.Concat(p.heldKeys, p.readKeys) {
+		lockRow := txn.Get
+		if index < len(p.heldKeys) {
+			lockRow = txn.GetForUpdate
 		}
-		if len(p.steps) > 0 {
+		if _, err := lockRow(ctx, key); err != nil {
+			return err
+		}
+		time.Sleep(p.hold)
+	}
+	return nil
+}
+
+func (l *load) runPlan(ctx context.Context, s *stream, p plan, arrivalTime time.Time) error {
+	var opponents errgroup.Group
+	attemptCount := 0
+	err := l.store.RunTransaction(ctx, client.TxnOptions{Class: s.name}, func(txn *client.Txn) error {
+		err := p.lockRows(ctx, txn)
+		if attemptCount++; attemptCount == 1 && p.isLocked != nil {
+			close(p.isLocked)
+		} else if attemptCount == 1 && p.opponent != nil {
+			opponent := *p.opponent
+			opponent.isLocked = make(chan struct{})
+			opponents.Go(func() error { return l.runPlan(ctx, s, opponent, time.Now()) })
+			<-opponent.isLocked
+		}
+		if err == nil && len(p.steps) > 0 {
 			_, err = txn.CommitSteps(ctx, p.steps)
 		}
 		return err
 	})
+	return errors.Join(l.recordResult(ctx, s, p.steps, arrivalTime, attemptCount, err), opponents.Wait())
+}
+
+// recordResult returns err, unless that is a failed condition, the drain timeout or an outcome that a lookup resolves.
+func (l *load) recordResult(ctx context.Context, s *stream, steps []client.Step, arrivalTime time.Time, attemptCount int, err error) error {
 	endTime, isCommitted := time.Now(), err == nil || errors.Is(err, client.ErrRowsLost)
 	isRejected := errors.Is(err, client.ErrConditionFailed)
 	if unknown, isUnknown := errors.AsType[*client.UnknownOutcomeError](err); isUnknown && !isCommitted {
@@ -122,7 +143,7 @@ func (l *load) runPlan(ctx context.Context, s *stream, arrivalTime time.Time) er
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.applySteps(p.steps, isCommitted)
+	l.applySteps(steps, isCommitted)
 	switch {
 	case endTime.Before(l.startTime):
 		return nil
@@ -155,20 +176,27 @@ func (l *load) checkBalances(ctx context.Context) error {
 		return err
 	}
 	defer snapshot.Close()
-	for keys := range slices.Chunk(slices.Collect(maps.Keys(l.balances)), client.MaxTxnLocks/2) {
-		rows, err := snapshot.GetMany(ctx, keys)
-		if err != nil {
+	var reads errgroup.Group
+	reads.SetLimit(16)
+	for keys := range slices.Chunk(slices.Collect(maps.Keys(l.balances)), 2000) {
+		reads.Go(func() error {
+			rows, err := snapshot.GetMany(ctx, keys)
+			for index := 0; err == nil && index < len(keys); index++ {
+				err = l.checkRow(keys[index], rows[index])
+			}
 			return err
-		}
-		for index, key := range keys {
-			expected, value := l.balances[key], string(rows[index].Value)
-			if value != strconv.FormatInt(expected, 10) && (rows[index].Exists || expected != 0) {
-				return fmt.Errorf("row %q has the value %q; expected %d", key, value, expected)
-			}
-			if minimum, hasMinimum := l.minimums[key]; hasMinimum && expected < minimum {
-				return fmt.Errorf("row %q has the balance %d, below its minimum %d", key, expected, minimum)
-			}
-		}
+		})
+	}
+	return reads.Wait()
+}
+
+func (l *load) checkRow(key string, row client.Row) error {
+	expected := l.balances[key]
+	if string(row.Value) != strconv.FormatInt(expected, 10) && (row.Exists || expected != 0) {
+		return fmt.Errorf("row %q has the value %q; expected %d", key, row.Value, expected)
+	}
+	if minimum, hasMinimum := l.minimums[key]; hasMinimum && expected < minimum {
+		return fmt.Errorf("row %q has the balance %d, below its minimum %d", key, expected, minimum)
 	}
 	return nil
 }
