@@ -103,16 +103,18 @@ type Replica interface {
 	Destroy(done func())
 }
 
-// Export reads a replica in chunks of about 1 MiB, one call at a time.
+// Export reads a replica in chunks of about 1 MiB. It verifies what it reads, so a chunk has no damaged data.
 type Export interface {
-	// ReadChunk must not be called again after an error.
+	// ReadChunk must not be called again before done, or after an error. The callee owns chunk.
 	ReadChunk(done func(chunk []byte, isLast bool, err error))
+	// Close may precede the done of ReadChunk, whose arguments then have no meaning.
 	Close()
 }
 
-// Import receives the chunks of an Export in order, one call at a time.
+// Import receives the chunks of an Export in order.
 type Import interface {
-	// WriteChunk copies chunk. It passes done an error if chunk is malformed.
+	// WriteChunk takes ownership of chunk. It passes done an error if that is malformed. Calls may
+	// overlap, so that the disk has no pause between them. All must be done before Commit, but not before Abort.
 	WriteChunk(chunk []byte, done func(error))
 	// Commit atomically and durably replaces the replica's content and metadata.
 	// The caller must not use the replica's Rows until done.

@@ -14,6 +14,8 @@ import (
 
 // Key spaces.
 const (
+	// FileSpace has the parts of value files, which precede the rows that point into them.
+	FileSpace   byte = 'f'
 	RowSpace    byte = 'r'
 	RecordSpace byte = 's'
 )
@@ -22,7 +24,7 @@ const (
 const TargetBytes = 1 << 20
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	checksumBytes = 4
 )
 
@@ -38,6 +40,19 @@ func Begin() []byte { return []byte{formatVersion} }
 func AppendPair(chunk, key, value []byte) []byte {
 	chunk = append(binary.AppendUvarint(chunk, uint64(len(key))), key...)
 	return append(binary.AppendUvarint(chunk, uint64(len(value))), value...)
+}
+
+// AppendPairInPlace is AppendPair for the value that appendValue appends, which must be below 256 MiB.
+func AppendPairInPlace(chunk, key []byte, appendValue func(chunk []byte) []byte) []byte {
+	const continuationBit, digitBits = 0x80, 7
+	paddedLength := []byte{continuationBit, continuationBit, continuationBit, 0}
+	chunk = append(append(binary.AppendUvarint(chunk, uint64(len(key))), key...), paddedLength...)
+	start := len(chunk)
+	chunk = appendValue(chunk)
+	for index := range paddedLength {
+		chunk[start-len(paddedLength)+index] |= byte((len(chunk)-start)>>(digitBits*index)) &^ continuationBit
+	}
+	return chunk
 }
 
 // AppendChecksum completes chunk.
@@ -72,7 +87,7 @@ func (d *Decoder) Decode(chunk []byte, visit func(key, value []byte)) error {
 
 // acceptKey reports whether key is in a known key space and above the previous key.
 func (d *Decoder) acceptKey(key []byte) bool {
-	if bytes.Compare(key, d.previousKey) <= 0 || key[0] != RowSpace && key[0] != RecordSpace {
+	if bytes.Compare(key, d.previousKey) <= 0 || key[0] != FileSpace && key[0] != RowSpace && key[0] != RecordSpace {
 		return false
 	}
 	d.previousKey = append(d.previousKey[:0], key...)

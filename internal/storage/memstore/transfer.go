@@ -1,7 +1,6 @@
 package memstore
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -56,7 +55,7 @@ func (r *replica) OpenImport() storage.Import {
 }
 
 func (i *importer) WriteChunk(data []byte, done func(error)) {
-	err := i.decoder.Decode(bytes.Clone(data), func(key, value []byte) {
+	err := i.decoder.Decode(data, func(key, value []byte) {
 		if key[0] == chunk.RowSpace {
 			i.content.rows[string(key[1:])] = value
 		} else {

@@ -2,7 +2,9 @@ package rowstore
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/edgechase/edgechase/internal/storage"
@@ -18,8 +20,10 @@ var errImportAborted = errors.New("import was aborted")
 // importer implements storage.Import. It streams chunks to staged files.
 type importer struct {
 	replica *replica
-	// hasEnded reports a call of Commit or Abort. It belongs to the loop.
+	// hasEnded reports a call of Commit or Abort. It belongs to the loop, as does lastWrite.
 	hasEnded bool
+	// lastWrite is done when the last call of WriteChunk is.
+	lastWrite *sync.WaitGroup
 
 	mutex   sync.Mutex
 	decoder chunk.Decoder
@@ -27,13 +31,21 @@ type importer struct {
 	inputError error
 	file       *stagedFile
 	paths      []string
-	appender   valueAppender
+	// appender first writes the copies of the sender's value files, and then the large values that were in none.
+	appender valueAppender
 	// valueFiles excludes the head of appender.
 	valueFiles []valuefile.Info
+	// copies has the complete copies by the sender's file numbers. partialSource is the file whose copy is the head, if any.
+	copies        map[uint64]valuefile.Info
+	partialSource valuefile.Info
+	key, pointer  []byte
 }
 
 func (r *replica) OpenImport() storage.Import {
-	opened := &importer{replica: r, appender: valueAppender{store: r.store, shard: r.shard, category: importCategory}}
+	opened := &importer{
+		replica: r, appender: valueAppender{store: r.store, shard: r.shard, category: importCategory},
+		lastWrite: new(sync.WaitGroup), copies: map[uint64]valuefile.Info{},
+	}
 	r.store.resources.Store(opened, nil)
 	return opened
 }
@@ -59,9 +71,13 @@ func (i *importer) prepareFile() (err error) {
 }
 
 func (i *importer) WriteChunk(data []byte, done func(error)) {
-	data = bytes.Clone(data)
 	var inputError error
+	previous, current := i.lastWrite, new(sync.WaitGroup)
+	current.Add(1)
+	i.lastWrite = current
 	i.replica.handle.runOffLoop(func() (err error) {
+		previous.Wait()
+		defer current.Done()
 		i.mutex.Lock()
 		defer i.mutex.Unlock()
 		if i.inputError == nil {
@@ -72,23 +88,77 @@ func (i *importer) WriteChunk(data []byte, done func(error)) {
 	}, func() { done(inputError) })
 }
 
-// stageChunk returns I/O errors, and stores decoding errors in i.inputError.
+// stageChunk returns I/O errors, and stores those of its input in i.inputError.
 func (i *importer) stageChunk(data []byte) error {
 	err := i.prepareFile()
-	if err == nil && i.appender.isHeadFull(i.valueFiles) {
-		err = i.finishValueFile()
-	}
-	databaseKey := appendShardPrefix(nil, i.replica.shard)
 	i.inputError = i.decoder.Decode(data, func(key, value []byte) {
-		databaseKey = append(databaseKey[:shardPrefixBytes], key...)
-		if err == nil && key[0] == chunk.RowSpace {
-			value, err = i.appender.storeValue(databaseKey, value)
-		}
-		if err == nil {
-			err = i.file.writer.Set(databaseKey, value)
+		switch {
+		case err != nil:
+		case key[0] == chunk.FileSpace:
+			err = i.stagePart(key[1:], value)
+		default:
+			err = i.stagePair(key, value)
 		}
 	})
+	if errors.Is(err, valuefile.ErrInvalidPart) {
+		i.inputError, err = err, nil
+	}
 	return err
+}
+
+func (i *importer) stagePart(key, blocks []byte) error {
+	part, err := valuefile.ParsePart(key, blocks)
+	if err == nil && i.appender.head == nil {
+		i.partialSource, err = part.File, i.appender.createHead()
+	}
+	if err == nil {
+		err = cmp.Or(i.checkPartialSource(part.File), i.appender.head.AddPart(part))
+	}
+	if err != nil || i.appender.head.Length < part.File.Length {
+		return err
+	}
+	i.copies[part.File.Number], i.partialSource = i.appender.head.Info, valuefile.Info{}
+	return i.finishValueFile()
+}
+
+func (i *importer) checkPartialSource(expected valuefile.Info) error {
+	if i.partialSource != expected {
+		return fmt.Errorf("%w: the end of file %d is missing", valuefile.ErrInvalidPart, i.partialSource.Number)
+	}
+	return nil
+}
+
+// stagePair takes the key of a row or a record, with its key space.
+func (i *importer) stagePair(key, stored []byte) error {
+	i.key = append(appendShardPrefix(i.key[:0], i.replica.shard), key...)
+	err := i.checkPartialSource(valuefile.Info{})
+	if err == nil && key[0] == chunk.RowSpace {
+		stored, err = i.convertValue(stored)
+	}
+	if err != nil {
+		return err
+	}
+	return i.file.writer.Set(i.key, stored)
+}
+
+// convertValue returns this store's form of a value that has the sender's.
+func (i *importer) convertValue(stored []byte) ([]byte, error) {
+	pointer, isPointer := valuefile.ParsePointer(stored)
+	if !isPointer {
+		if i.appender.isHeadFull(i.valueFiles) {
+			if err := i.finishValueFile(); err != nil {
+				return nil, err
+			}
+		}
+		return i.appender.storeValue(i.key, valuefile.UnescapeValue(stored))
+	}
+	copied := i.copies[pointer.FileNumber]
+	if pointer.Offset >= copied.Length {
+		return nil, fmt.Errorf("%w: offset %d of file %d is missing", valuefile.ErrInvalidPart, pointer.Offset, pointer.FileNumber)
+	}
+	pointer.FileNumber = copied.Number
+	i.pointer = pointer.AppendTo(i.pointer[:0])
+	return i.pointer, nil
 }
 
 func (i *importer) finishValueFile() error {

@@ -35,17 +35,23 @@ func (a *valueAppender) storeValue(key, value []byte) ([]byte, error) {
 		return valuefile.EscapeValue(value), nil
 	}
 	if a.head == nil {
-		// The ingestion of the first pointer syncs this directory, after it has linked its tables there.
-		directory, info := a.store.directory, valuefile.Info{Shard: a.shard, Number: a.store.values.lastNumber.Add(1)}
-		file, err := directory.fileSystem.Create(directory.getPath(info.GetName()), a.category)
-		if err != nil {
+		if err := a.createHead(); err != nil {
 			return nil, err
 		}
-		a.head = valuefile.NewWriter(file, info, a.store.options.Scheduler.AppendFrame)
 	}
 	pointer, err := a.head.AddValue(key[keyPrefixBytes:], value)
 	a.stored = pointer.AppendTo(a.stored[:0])
 	return a.stored, err
+}
+
+// createHead leaves the sync of the directory to the ingestion of the first pointer, which links its tables there.
+func (a *valueAppender) createHead() error {
+	directory, info := a.store.directory, valuefile.Info{Shard: a.shard, Number: a.store.values.lastNumber.Add(1)}
+	file, err := directory.fileSystem.Create(directory.getPath(info.GetName()), a.category)
+	if err == nil {
+		a.head = valuefile.NewWriter(file, info, a.store.options.Scheduler.AppendFrame)
+	}
+	return err
 }
 
 func (a *valueAppender) isHead(file valuefile.Info) bool {

@@ -29,6 +29,8 @@ type view struct {
 	overlay  *pebble.Batch
 	iterator *pebble.Iterator // nil once closed
 	cursor   *rowCursor       // nil before the first read
+	// blocks is the value file that an exporter has open, or nil.
+	blocks *valuefile.BlockReader
 }
 
 func (r *replica) openView(start, end []byte) *view {
@@ -110,7 +112,15 @@ func (v *view) release() error {
 	}
 	_ = v.iterator.Close() // readPairs has returned its error if that concerned a pair that the caller needed.
 	v.iterator = nil
-	return errors.Join(v.overlay.Close(), v.replica.store.values.unpinFiles(v.valueFiles))
+	return errors.Join(v.closeBlocks(), v.overlay.Close(), v.replica.store.values.unpinFiles(v.valueFiles))
+}
+
+func (v *view) closeBlocks() error {
+	blocks := v.blocks
+	if v.blocks = nil; blocks == nil {
+		return nil
+	}
+	return blocks.Close()
 }
 
 // escapingSink gives dirty rows their stored form.
@@ -151,28 +161,3 @@ func (r *replica) ScanRecords(start, end []byte, limit int, descending bool, don
 		done(records, err)
 	})
 }
-
-// exporter implements storage.Export.
-type exporter struct{ *view }
-
-func (r *replica) OpenExport() storage.Export {
-	return exporter{r.openView(makeKey(r.shard, chunk.RowSpace, nil), makeKey(r.shard, metadataSpace, nil))}
-}
-
-func (e exporter) ReadChunk(done func([]byte, bool, error)) {
-	data, hasMore := chunk.Begin(), false
-	e.replica.runScan(func() (err error) {
-		hasMore, err = e.readPairs(false, func(cursor *rowCursor) (bool, error) {
-			value, err := cursor.readValue()
-			if data = chunk.AppendPair(data, cursor.getKey()[shardPrefixBytes:], value); len(data) < chunk.TargetBytes {
-				return true, err
-			}
-			cursor.continueScan(e.valueFiles)
-			return false, err
-		})
-		data = chunk.AppendChecksum(data)
-		return err
-	}, func(err error) { done(data, err == nil && !hasMore, err) })
-}
-
-func (e exporter) Close() { e.replica.store.startGoroutine(e.release) }

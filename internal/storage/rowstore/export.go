@@ -1,0 +1,112 @@
+package rowstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/edgechase/edgechase/internal/storage"
+	"github.com/edgechase/edgechase/internal/storage/chunk"
+	"github.com/edgechase/edgechase/internal/storage/valuefile"
+)
+
+// exporter implements storage.Export. It reads each file once, from start to end: first the value files, whose blocks
+// it passes on as they are, and then the tables. Those are merged, because Pebble ingests no table with sequence numbers.
+type exporter struct {
+	*view
+	// These belong to view.mutex. The next block is at offset of valueFiles[fileIndex], and view.blocks is nil or reads that file.
+	fileIndex int
+	offset    int64
+}
+
+func (r *replica) OpenExport() storage.Export {
+	opened := &exporter{view: r.openView(makeKey(r.shard, chunk.RowSpace, nil), makeKey(r.shard, metadataSpace, nil))}
+	slices.SortFunc(opened.valueFiles, func(left, right valuefile.Info) int { return cmp.Compare(left.Number, right.Number) })
+	return opened
+}
+
+func (e *exporter) ReadChunk(done func([]byte, bool, error)) {
+	var data []byte
+	var isLast bool
+	var readError error
+	e.replica.handle.runOffLoop(func() (fatalError error) {
+		var err error
+		data, isLast, err = e.readChunk()
+		readError, fatalError = e.replica.store.classifyReadError(e.replica.shard, err)
+		return fatalError
+	}, func() { done(data, isLast && readError == nil, readError) })
+}
+
+func (e *exporter) readChunk() (data []byte, isLast bool, err error) {
+	if e.isUnconverted {
+		return nil, false, errors.New("the encoding of the rows is unknown, because damage prevented their conversion")
+	}
+	data, err = e.appendParts(slices.Grow(chunk.Begin(), e.computeCapacity()))
+	if err != nil || len(data) >= chunk.TargetBytes {
+		return chunk.AppendChecksum(data), false, err
+	}
+	e.replica.store.scanSlots <- struct{}{}
+	defer func() { <-e.replica.store.scanSlots }()
+	hasMore, err := e.readPairs(false, func(cursor *rowCursor) (bool, error) {
+		key := cursor.getKey()[shardPrefixBytes:]
+		stored, err := cursor.getStored()
+		if pointer, isPointer := valuefile.ParsePointer(stored); isPointer && key[0] == chunk.RowSpace {
+			err = e.checkPointer(pointer)
+		}
+		data = chunk.AppendPair(data, key, stored)
+		return len(data) < chunk.TargetBytes, err
+	})
+	return chunk.AppendChecksum(data), !hasMore, err
+}
+
+// computeCapacity allows for the last block or row of a chunk. A small shard gets no large buffer.
+func (e *exporter) computeCapacity() int {
+	const slackBytes = 32 << 10
+	return int(min(sumLengths(e.valueFiles), chunk.TargetBytes)) + slackBytes
+}
+
+func (e *exporter) checkPointer(pointer valuefile.Pointer) error {
+	index, isFound := slices.BinarySearchFunc(e.valueFiles, pointer.FileNumber,
+		func(file valuefile.Info, number uint64) int { return cmp.Compare(file.Number, number) })
+	if !isFound || pointer.Offset >= e.valueFiles[index].Length {
+		return fmt.Errorf("a row points to offset %d of value file %d, which its shard does not have", pointer.Offset, pointer.FileNumber)
+	}
+	return nil
+}
+
+// appendParts fills the chunk with verified blocks, as long as any remain.
+func (e *exporter) appendParts(data []byte) (_ []byte, err error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for err == nil && e.iterator != nil && e.fileIndex < len(e.valueFiles) && len(data) < chunk.TargetBytes {
+		part := valuefile.Part{File: e.valueFiles[e.fileIndex], Offset: e.offset}
+		if e.blocks == nil {
+			if e.blocks, err = e.replica.store.values.openBlockReader(part.File); err != nil {
+				return data, err
+			}
+		}
+		data = chunk.AppendPairInPlace(data, part.AppendKey([]byte{chunk.FileSpace}), func(data []byte) []byte {
+			for start := len(data); err == nil && e.offset < part.File.Length && (len(data) == start || len(data) < chunk.TargetBytes); {
+				data, err = e.blocks.AppendBlock(data, e.offset)
+				e.offset = part.Offset + int64(len(data)-start)
+			}
+			return data
+		})
+		if e.offset == part.File.Length {
+			err = errors.Join(err, e.closeBlocks())
+			e.fileIndex, e.offset = e.fileIndex+1, 0
+		}
+	}
+	return data, err
+}
+
+func (e *exporter) Close() { e.replica.store.startGoroutine(e.release) }
+
+func (r *valueRegistry) openBlockReader(info valuefile.Info) (*valuefile.BlockReader, error) {
+	file, err := r.openFile(info.Shard, descriptorKey{number: info.Number, isBulk: true})
+	if err != nil {
+		return nil, err
+	}
+	return valuefile.NewBlockReader(file, info), nil
+}
