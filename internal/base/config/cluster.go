@@ -13,14 +13,15 @@ const Version = 1
 // MaxClockDrift is the largest assumed relative difference between the rates of two monotonic clocks.
 const MaxClockDrift = 0.02
 
-// ReplicationFactor is the number of replicas of each shard, if the cluster has that many nodes.
-const ReplicationFactor = 3
-
 // Cluster is the content of cluster.yaml.
 type Cluster struct {
 	Version    int    `yaml:"version"`
 	ClusterID  string `yaml:"cluster_id"`
 	ShardCount int    `yaml:"shards"`
+	// Replicas is the number of replicas of each shard, or 0; see GetReplicationFactor.
+	Replicas int `yaml:"replicas,omitempty"`
+	// InitialReplicaCount is the value of Replicas at creation. It fixes the first placement too.
+	InitialReplicaCount int `yaml:"initial_replica_count,omitempty"`
 	// InitialNodeCount is the number of nodes at creation. It fixes the first placement of replicas.
 	InitialNodeCount int `yaml:"initial_nodes"`
 	// InitialZones is the zone of each initial node at creation, or empty if they had none. It also fixes that placement.
@@ -56,7 +57,7 @@ type Node struct {
 	IsDrained bool `yaml:"drained,omitempty"`
 }
 
-// Timers other than Rebuild must be equal on all nodes.
+// Timers other than Demotion and Rebuild must be equal on all nodes.
 type Timers struct {
 	Heartbeat time.Duration `yaml:"heartbeat"`
 	// Election is the least silence after which a follower campaigns.
@@ -71,6 +72,8 @@ type Timers struct {
 	Coordinator time.Duration `yaml:"coordinator"`
 	// Session is a client's silence after which its transactions end.
 	Session time.Duration `yaml:"session"`
+	// Demotion is a voter's silence after which it becomes a learner; 0 means never.
+	Demotion time.Duration `yaml:"demotion"`
 	// Rebuild is a replica's silence after which it is rebuilt on another node; 0 means never.
 	Rebuild time.Duration `yaml:"rebuild"`
 }
@@ -121,6 +124,7 @@ func NewDefault() *Cluster {
 			Unavailable: 5 * time.Second,
 			Coordinator: 2 * time.Second,
 			Session:     10 * time.Second,
+			Demotion:    10 * time.Second,
 			Rebuild:     5 * time.Minute,
 		},
 		Limits: Limits{

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -12,21 +13,25 @@ func (c *Cluster) GetInitialLeader(shard model.ShardID) model.NodeID {
 }
 
 // GetInitialReplicas returns the nodes that host shard when the cluster is created:
-// three, or all if there are fewer. The first campaigns first, and so becomes the leader. Leaders are
+// InitialReplicaCount or three, or all if there are fewer. The first campaigns first, and so becomes the leader. Leaders are
 // spread evenly, and so are the followers of each node's shards.
 //
 // The result is the first membership of the shard's Raft group, so it must never change for an existing cluster.
 func (c *Cluster) GetInitialReplicas(shard model.ShardID) []model.NodeID {
 	nodeCount := c.InitialNodeCount
 	leader, round := c.GetInitialLeader(shard), int(shard)/nodeCount
-	if zones := groupByZone(c.InitialZones); len(zones) > 1 {
+	factor := cmp.Or(c.InitialReplicaCount, ReplicationFactor)
+	switch zones := groupByZone(c.InitialZones); {
+	case len(zones) > 1 && factor > ReplicationFactor:
+		return rotateOverZones(zones, leader, round, min(factor, nodeCount))
+	case len(zones) > 1:
 		return spreadOverZones(zones, leader, round)
 	}
 	replicas := []model.NodeID{leader}
-	for follower := range min(ReplicationFactor, nodeCount) - 1 {
+	for follower := range min(factor, nodeCount) - 1 {
 		offset := 1 + (round+follower)%(nodeCount-1)
 		if nodeCount > c.ShardCount {
-			offset = (follower + 1) * max(nodeCount/ReplicationFactor, 1)
+			offset = (follower + 1) * max(nodeCount/factor, 1)
 		}
 		replicas = append(replicas, model.NodeID((int(shard)+offset)%nodeCount+1))
 	}
@@ -44,6 +49,26 @@ func groupByZone(nodeZones []string) (zones [][]model.NodeID) {
 		zones[indexes[name]] = append(zones[indexes[name]], model.NodeID(nodeIndex+1))
 	}
 	return zones
+}
+
+// rotateOverZones returns the replicas of the leader's shard number round. It takes one node of each zone in turn, from that of the leader on.
+func rotateOverZones(zones [][]model.NodeID, leader model.NodeID, round, replicaCount int) []model.NodeID {
+	leaderZone := slices.IndexFunc(zones, func(members []model.NodeID) bool { return slices.Contains(members, leader) })
+	leaderIndex, replicas := slices.Index(zones[leaderZone], leader), []model.NodeID{leader}
+	for turn := 1; len(replicas) < replicaCount; turn++ {
+		zone, level := leaderZone, turn/len(zones)
+		if offset := turn % len(zones); offset != 0 { // all other zones take over from a failed leader
+			zone = (leaderZone + 1 + (offset-1+round)%(len(zones)-1)) % len(zones)
+		}
+		if members := zones[zone]; level < len(members) {
+			memberIndex := leaderIndex + turn*len(members)/replicaCount + round/2
+			for slices.Contains(replicas, members[memberIndex%len(members)]) {
+				memberIndex++
+			}
+			replicas = append(replicas, members[memberIndex%len(members)])
+		}
+	}
+	return replicas
 }
 
 // spreadOverZones returns the replicas of the leader's shard number round. Nodes that are a third apart in a

@@ -18,21 +18,26 @@ type NodeList struct {
 	Revision      uint64       `yaml:"revision"`
 	HighestNodeID model.NodeID `yaml:"highest_node_id"`
 	Nodes         []Node       `yaml:"nodes"`
+	// Replicas is 0 for the default.
+	Replicas int `yaml:"replicas,omitempty" json:",omitempty"`
 }
 
 // GetNodeList returns the node list, which shares its Nodes with c.
-func (c *Cluster) GetNodeList() NodeList { return NodeList{c.Revision, c.HighestNodeID, c.Nodes} }
+func (c *Cluster) GetNodeList() NodeList {
+	return NodeList{c.Revision, c.HighestNodeID, c.Nodes, omitDefaultFactor(c.Replicas)}
+}
 
 // SetNodeList replaces the node list.
 func (c *Cluster) SetNodeList(list NodeList) {
 	c.Revision = list.Revision
 	c.HighestNodeID = list.HighestNodeID
 	c.Nodes = list.Nodes
+	c.Replicas = list.Replicas
 }
 
-// ComputeDigest returns a value that differs between different lists.
+// ComputeDigest returns a value that differs between different lists. It omits Replicas, which an operator edits without raising the revision.
 func (l NodeList) ComputeDigest() string {
-	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, l)))
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "{%d %d %v}", l.Revision, l.HighestNodeID, l.Nodes)))
 }
 
 // CheckNotOlder returns an error if l precedes known. A manual edit may add a node without
@@ -74,7 +79,7 @@ func (c *Cluster) ReviseNodes(nodes []Node) *Cluster {
 		return c
 	}
 	revised := *c
-	revised.SetNodeList(NodeList{c.Revision + 1, c.GetHighestNodeID(), nodes})
+	revised.SetNodeList(NodeList{c.Revision + 1, c.GetHighestNodeID(), nodes, c.Replicas})
 	revised.HighestNodeID = revised.GetHighestNodeID()
 	return &revised
 }
@@ -122,6 +127,9 @@ func replaceNodeList(content []byte, list NodeList) ([]byte, error) {
 	for pair := range slices.Chunk(replacement.Content, 2) {
 		setMappingValue(document.Content[0], pair[0], pair[1])
 	}
+	if list.Replicas == 0 {
+		deleteMappingValue(document.Content[0], "replicas")
+	}
 	var edited bytes.Buffer
 	if err := encodeYAML(&edited, &document); err != nil {
 		return nil, err
@@ -138,6 +146,14 @@ func setMappingValue(mapping, key, value *yaml.Node) {
 		}
 	}
 	mapping.Content = append(mapping.Content, key, value)
+}
+
+func deleteMappingValue(mapping *yaml.Node, key string) {
+	for index := 0; index < len(mapping.Content); index += 2 {
+		if mapping.Content[index].Value == key {
+			mapping.Content = slices.Delete(mapping.Content, index, index+2)
+		}
+	}
 }
 
 // ListNodeIDs returns the IDs of Nodes, in their order.

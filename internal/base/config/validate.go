@@ -37,6 +37,8 @@ func (c *Cluster) Validate() error {
 		c.validateNodes(),
 		checkRange("initial_nodes", c.InitialNodeCount, 1, model.MaxNodeID),
 		checkRange("highest_node_id", c.HighestNodeID, 0, model.MaxNodeID),
+		checkReplicationFactor("replicas", c.Replicas),
+		checkReplicationFactor("initial_replica_count", c.InitialReplicaCount),
 		c.validateZones(),
 		c.Timers.validate(),
 		c.Limits.validate(),
@@ -132,6 +134,7 @@ func (t *Timers) validate() error {
 			"below 2 x timers.election, a short delay releases the locks of a live coordinator (P9)"),
 		checkRange("timers.session", t.Session, time.Second, maxTimeout,
 			"a short delay must not end the transactions of a live client (P9)"),
+		checkRange("timers.demotion", cmp.Or(t.Demotion, 2*t.Election), 2*t.Election, maxTimeout, "or 0s for never"),
 		checkRange("timers.rebuild", cmp.Or(t.Rebuild, time.Second), time.Second, 30*24*time.Hour, "or 0s for never"),
 	)
 }

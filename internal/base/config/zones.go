@@ -2,7 +2,6 @@ package config
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -46,19 +45,23 @@ type ZoneMap struct {
 	zoneIndexes []int // by node ID; 0 for a node that is not listed
 	// ActiveZoneCount is the number of zones with a node that is not drained.
 	ActiveZoneCount int
+	// largeZoneCount is the number of zones with at least two such nodes.
+	largeZoneCount int
 }
 
 // BuildZoneMap returns the ZoneMap of the current node list.
 func (c *Cluster) BuildZoneMap() *ZoneMap {
 	m := &ZoneMap{zoneIndexes: make([]int, c.GetHighestNodeID()+1)}
-	indexes, activeZones := map[string]int{}, map[string]bool{}
+	indexes, activeZones := map[string]int{}, map[string]int{}
 	for _, node := range c.Nodes {
 		if indexes[node.Zone] == 0 {
 			indexes[node.Zone] = len(indexes) + 1
 		}
 		m.zoneIndexes[node.ID] = indexes[node.Zone]
 		if !node.IsDrained {
-			activeZones[node.Zone] = true
+			if activeZones[node.Zone]++; activeZones[node.Zone] == 2 {
+				m.largeZoneCount++
+			}
 		}
 	}
 	m.ActiveZoneCount = len(activeZones)
@@ -74,16 +77,34 @@ func (m *ZoneMap) getZoneIndex(node model.NodeID) int {
 
 // SharesZone reports whether one of others is in the zone of node.
 func (m *ZoneMap) SharesZone(node model.NodeID, others []model.NodeID) bool {
-	return slices.ContainsFunc(others, func(other model.NodeID) bool { return m.getZoneIndex(other) == m.getZoneIndex(node) })
+	return m.countNodesInZone(node, others) > 0
 }
 
-// CountMissingZones returns how many more zones a shard with these replicas should be in.
-func (m *ZoneMap) CountMissingZones(replicas []model.NodeID) int {
-	missingCount := min(ReplicationFactor, m.ActiveZoneCount)
-	for index, node := range replicas {
-		if !m.SharesZone(node, replicas[:index]) {
-			missingCount--
+// countNodesInZone returns how many of others are in the zone of node.
+func (m *ZoneMap) countNodesInZone(node model.NodeID, others []model.NodeID) (nodeCount int) {
+	for _, other := range others {
+		if m.getZoneIndex(other) == m.getZoneIndex(node) {
+			nodeCount++
 		}
 	}
-	return max(missingCount, 0)
+	return nodeCount
+}
+
+// CountMissingZones returns how many replicas must be added to these, each in a zone that has too few, for a shard of replicaCount.
+// Such a shard should be in as many zones as possible, and none of those should have more than a minority of it.
+func (m *ZoneMap) CountMissingZones(replicas []model.NodeID, replicaCount int) (missingCount int) {
+	for limit := 1; limit <= replicaCount/2; limit++ { // at most limit replicas of a zone count
+		expectedCount := m.ActiveZoneCount
+		if limit > 1 {
+			expectedCount += m.largeZoneCount
+		}
+		expectedCount = min(expectedCount, replicaCount)
+		for index, node := range replicas {
+			if m.countNodesInZone(node, replicas[:index]) < limit {
+				expectedCount--
+			}
+		}
+		missingCount = max(missingCount, expectedCount)
+	}
+	return missingCount
 }

@@ -34,7 +34,7 @@ func TestInitialReplicasAreInDifferentZones(t *testing.T) {
 		for shard := range model.ShardID(cluster.ShardCount) {
 			replicas := cluster.GetInitialReplicas(shard)
 			require.Len(t, slices.Compact(slices.Sorted(slices.Values(replicas))), min(ReplicationFactor, test.nodeCount), test)
-			require.Zero(t, zones.CountMissingZones(replicas), "%v: replicas %v", test, replicas)
+			require.Zero(t, zones.CountMissingZones(replicas, len(replicas)), "%v: replicas %v", test, replicas)
 			for _, node := range replicas {
 				replicaCounts[node-1]++
 			}
@@ -58,10 +58,10 @@ func TestInitialReplicasNeverChange(t *testing.T) {
 
 func TestCountMissingZonesIgnoresDrainedZones(t *testing.T) {
 	cluster := newZonedCluster(t, 5, "aaabc")
-	require.Equal(t, 2, cluster.BuildZoneMap().CountMissingZones([]model.NodeID{1, 2, 3}))
-	require.Equal(t, 1, cluster.BuildZoneMap().CountMissingZones([]model.NodeID{1, 4, 2}))
+	require.Equal(t, 2, cluster.BuildZoneMap().CountMissingZones([]model.NodeID{1, 2, 3}, 3))
+	require.Equal(t, 1, cluster.BuildZoneMap().CountMissingZones([]model.NodeID{1, 4, 2}, 3))
 	cluster.Nodes[4].IsDrained = true
-	require.Zero(t, cluster.BuildZoneMap().CountMissingZones([]model.NodeID{1, 4, 2}))
+	require.Zero(t, cluster.BuildZoneMap().CountMissingZones([]model.NodeID{1, 4, 2}, 3))
 }
 
 func TestInvalidZonesAreRefused(t *testing.T) {

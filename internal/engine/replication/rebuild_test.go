@@ -50,7 +50,7 @@ func (c *testCluster) waitUntilReplaced(nodes ...model.NodeID) {
 func (c *testCluster) waitUntilZonesDiffer() {
 	c.t.Helper()
 	c.waitForVoters(func(voters []model.NodeID) bool {
-		return c.config.BuildZoneMap().CountMissingZones(voters) == 0
+		return c.config.BuildZoneMap().CountMissingZones(voters, len(voters)) == 0
 	})
 }
 

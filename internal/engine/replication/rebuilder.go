@@ -63,8 +63,9 @@ func (r *rebuilder) startSearch() (isStarted bool) {
 
 // findZoneDuplicate returns the last replica that should move to another zone, or 0.
 func findZoneDuplicate(zones *config.ZoneMap, desired []model.NodeID) model.NodeID {
-	for index, node := range slices.Backward(desired) {
-		if zones.SharesZone(node, desired[:index]) && zones.CountMissingZones(desired) > 0 {
+	missingCount := zones.CountMissingZones(desired, len(desired))
+	for _, node := range slices.Backward(desired) {
+		if missingCount > 0 && zones.CountMissingZones(removeNode(desired, node), len(desired)) == missingCount {
 			return node
 		}
 	}

@@ -42,11 +42,11 @@ func newTargetSearch(env *environment, members *membership, source model.NodeID,
 	}
 	nodes, remaining := env.cluster.Nodes, removeNode(members.Desired, source)
 	zones := env.cluster.BuildZoneMap()
-	needsZone := zones.CountMissingZones(remaining) > 0
+	missingCount := zones.CountMissingZones(remaining, len(members.Desired))
 	for _, index := range env.context.Random.Perm(len(nodes)) {
 		switch node := &nodes[index]; {
 		case node.IsDrained || node.ID == env.self || slices.Contains(members.Desired, node.ID):
-		case !needsZone || !zones.SharesZone(node.ID, remaining):
+		case zones.CountMissingZones(addNode(remaining, node.ID), len(members.Desired)) <= max(missingCount-1, 0):
 			s.preferred = append(s.preferred, node.ID)
 		case reason == reasonSilent:
 			s.fallback = append(s.fallback, node.ID)

@@ -16,6 +16,7 @@ type clusterInitFlags struct {
 	hosts           []string
 	zones           []string
 	shardCount      int
+	replicaCount    int
 	outputDirectory string
 	listenHost      string
 	isInsecure      bool
@@ -36,6 +37,7 @@ PORT, PORT+1 and PORT+2. PORT defaults to %d, or for a repeated HOST to the next
 	flags := command.Flags()
 	flags.StringSliceVar(&options.hosts, "hosts", nil, "comma-separated host of each node")
 	registerZonesFlag(command, &options.zones)
+	registerReplicasFlag(command, &options.replicaCount)
 	flags.IntVar(&options.shardCount, "shards", config.DefaultShardCount, "number of shards; it cannot change later")
 	flags.StringVar(&options.outputDirectory, "output-dir", "", "directory for cluster.yaml and the certificates")
 	flags.StringVar(&options.listenHost, "listen-host", "", "host that each node binds instead of its own, such as 0.0.0.0")
@@ -63,6 +65,9 @@ func (f *clusterInitFlags) buildConfig() (*config.Cluster, error) {
 		nodes[index].ListenHost = f.listenHost
 	}
 	cluster := config.New(nodes, f.shardCount)
+	if err := cluster.SetInitialReplicas(f.replicaCount); err != nil {
+		return nil, fmt.Errorf("--replicas: %w", err)
+	}
 	cluster.Insecure = f.isInsecure
 	if !f.isInsecure {
 		cluster.CertificateDirectory, err = filepath.Abs(filepath.Join(f.outputDirectory, pki.DirectoryName))

@@ -23,6 +23,7 @@ func registerLocalClusterFlags(command *cobra.Command, options *localcluster.Opt
 	flags.IntVar(&options.ShardCount, "shards", 0,
 		fmt.Sprintf("number of shards (default %d for a new cluster)", config.DefaultShardCount))
 	registerZonesFlag(command, &options.Zones)
+	registerReplicasFlag(command, &options.ReplicaCount)
 	flags.BoolVar(&options.TLS, "tls", true,
 		"require mutual TLS on all ports of a new cluster; --tls=false opens them to every user of this machine")
 	registerDiskCapFlags(flags, &options.DiskCaps)
@@ -42,6 +43,11 @@ func registerLocalClusterFlags(command *cobra.Command, options *localcluster.Opt
 func registerZonesFlag(command *cobra.Command, zones *[]string) {
 	command.Flags().StringSliceVar(zones, "zones", nil,
 		"comma-separated zone of each node; a shorter `LIST` repeats. A shard's replicas go to different zones")
+}
+
+func registerReplicasFlag(command *cobra.Command, replicaCount *int) {
+	command.Flags().IntVar(replicaCount, "replicas", 0, fmt.Sprintf(
+		"replicas of each shard: %d (default for a new cluster), or %d to survive two failures", config.ReplicationFactor, config.MaxReplicationFactor))
 }
 
 // classifyLocalClusterError marks an error in the flags or in cluster.yaml as a usage error.

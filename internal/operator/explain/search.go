@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
@@ -56,7 +55,7 @@ func NewSearch(ctx context.Context, client *admin.Client, leaderTimeout time.Dur
 
 func (s *Search) isAwaitingElection() bool {
 	for _, replicas := range s.sources {
-		if !replicas[0].isServing && 2*len(replicas) > min(config.ReplicationFactor, len(s.client.GetCluster().Nodes)) {
+		if !replicas[0].isServing && 2*len(replicas) > s.client.GetCluster().GetReplicaCount() {
 			return true
 		}
 	}

@@ -38,13 +38,16 @@ func CheckZones(ctx context.Context, cluster *config.Cluster) error {
 	return nil
 }
 
-// collectVoters returns each shard's voters according to the replica that has applied the most.
+// collectVoters returns each shard's voters according to the replica that has applied the most. It takes the desired ones while one is demoted or added.
 func collectVoters(results []nodeResult[admin.NodeReport]) map[model.ShardID][]model.NodeID {
 	voters, appliedIndexes := map[model.ShardID][]model.NodeID{}, map[model.ShardID]uint64{}
 	for index := range results {
 		for _, replica := range results[index].value.Replicas {
 			if replica.Role != replication.RoleLearner && replica.AppliedIndex >= appliedIndexes[replica.Shard] {
 				voters[replica.Shard], appliedIndexes[replica.Shard] = replica.Voters, replica.AppliedIndex
+				if len(replica.Voters) != len(replica.Desired) {
+					voters[replica.Shard] = replica.Desired
+				}
 			}
 		}
 	}
@@ -54,7 +57,7 @@ func collectVoters(results []nodeResult[admin.NodeReport]) map[model.ShardID][]m
 func listSharedZoneShards(cluster *config.Cluster, voters map[model.ShardID][]model.NodeID) []model.ShardID {
 	shards, zones := []model.ShardID{}, cluster.BuildZoneMap()
 	for shard := range model.ShardID(cluster.ShardCount) {
-		if voters[shard] != nil && zones.CountMissingZones(voters[shard]) > 0 {
+		if voters[shard] != nil && zones.CountMissingZones(voters[shard], len(voters[shard])) > 0 {
 			shards = append(shards, shard)
 		}
 	}

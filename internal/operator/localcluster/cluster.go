@@ -30,9 +30,10 @@ type Options struct {
 	Executable string
 	// Directory is created if necessary, and reopened if it has a cluster.yaml.
 	Directory string
-	// NodeCount and ShardCount must match a reopened cluster. Zero means the existing value or the default.
-	NodeCount  int
-	ShardCount int
+	// NodeCount, ShardCount and ReplicaCount must match a reopened cluster. Zero means the existing value or the default.
+	NodeCount    int
+	ShardCount   int
+	ReplicaCount int
 	// Zones are given to the nodes in rotation. Unless empty, they must match a reopened cluster.
 	Zones []string
 	// TLS issues certificates, so that all ports require mutual TLS.

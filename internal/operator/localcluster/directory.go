@@ -50,6 +50,9 @@ func (c *Cluster) matchOptions() error {
 		return fmt.Errorf("%s has %d nodes, not %d", c.ConfigPath, nodeCount, c.options.NodeCount)
 	case cmp.Or(c.options.ShardCount, shardCount) != shardCount:
 		return fmt.Errorf("%s has %d shards, not %d", c.ConfigPath, shardCount, c.options.ShardCount)
+	case cmp.Or(c.options.ReplicaCount, c.Config.GetReplicationFactor()) != c.Config.GetReplicationFactor():
+		return fmt.Errorf(`%s has %d replicas, not %d; to change that, edit it and run "cluster rebalance"`,
+			c.ConfigPath, c.Config.GetReplicationFactor(), c.options.ReplicaCount)
 	case config.AssignZones(zonedNodes, c.options.Zones) != nil || !slices.Equal(zonedNodes, c.Config.Nodes):
 		return fmt.Errorf("%s has zones %v, not %v", c.ConfigPath, config.ListZones(c.Config.Nodes), c.options.Zones)
 	case c.options.TLS && c.Config.CertificateDirectory == "":
@@ -73,6 +76,9 @@ func (c *Cluster) createConfig() (err error) {
 		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
 	c.Config = config.New(nodes, cmp.Or(c.options.ShardCount, config.DefaultShardCount))
+	if err := c.Config.SetInitialReplicas(c.options.ReplicaCount); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
+	}
 	scaleLimits(&c.Config.Limits, nodeCount)
 	if c.options.Configure != nil {
 		c.options.Configure(c.Config)

@@ -21,7 +21,7 @@ func Plan(current Assignment, cluster *config.Cluster) Assignment {
 	p := planner{
 		current: current, planned: make(Assignment, len(current)), nodes: listActiveNodes(cluster), zones: cluster.BuildZoneMap(),
 	}
-	p.replicasPerShard = min(config.ReplicationFactor, len(p.nodes))
+	p.replicasPerShard = cluster.GetReplicaCount()
 	p.keepReplicas()
 	p.addMissingReplicas()
 	p.balanceReplicas(costOfNewReplica)
@@ -56,8 +56,8 @@ func (p *planner) keepReplicas() {
 
 // canJoin reports whether replicas and node leave enough further replicas for the zones that they lack.
 func (p *planner) canJoin(node model.NodeID, replicas []model.NodeID) bool {
-	joined := append(append(make([]model.NodeID, 0, config.ReplicationFactor+1), replicas...), node)
-	return !slices.Contains(replicas, node) && len(joined)+p.zones.CountMissingZones(joined) <= p.replicasPerShard
+	joined := append(append(make([]model.NodeID, 0, config.MaxReplicationFactor+1), replicas...), node)
+	return !slices.Contains(replicas, node) && len(joined)+p.zones.CountMissingZones(joined, p.replicasPerShard) <= p.replicasPerShard
 }
 
 // listTargets returns the nodes that can replace source in shard, or join it if source is 0.

@@ -111,11 +111,11 @@ func requireZoneBalance(t *testing.T, assignment Assignment, cluster *config.Clu
 		others := subtractNodes(nodes, replicas)
 		require.Len(t, replicas, config.ReplicationFactor)
 		require.Len(t, others, len(nodes)-config.ReplicationFactor)
-		require.Zero(t, zones.CountMissingZones(replicas))
+		require.Zero(t, zones.CountMissingZones(replicas, len(replicas)))
 		for index, source := range replicas {
 			require.False(t, slices.ContainsFunc(others, func(target model.NodeID) bool {
 				return counts.compareNodes(source, target) > 1 &&
-					zones.CountMissingZones(slices.Replace(slices.Clone(replicas), index, index+1, target)) == 0
+					zones.CountMissingZones(slices.Replace(slices.Clone(replicas), index, index+1, target), len(replicas)) == 0
 			}))
 		}
 	}

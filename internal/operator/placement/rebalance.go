@@ -10,7 +10,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 )
 
-// Rebalance spreads replicas evenly over the nodes that are not drained. The nodes then spread the leaders.
+// Rebalance spreads replicas evenly over the nodes that are not drained, and gives each shard the configured number. The nodes then spread the leaders.
 func (o *Operator) Rebalance(ctx context.Context) (*View, error) {
 	return o.rebalanceOnto(ctx, o.cluster.Nodes)
 }
@@ -25,14 +25,19 @@ func (o *Operator) rebalanceOnto(ctx context.Context, nodes []config.Node) (*Vie
 		return nil, err
 	}
 	if err := view.checkShards("would lose a replica", func(shard *shardView) bool {
-		return len(activeNodes) < min(len(shard.Desired), config.ReplicationFactor)
+		return len(activeNodes) < min(len(shard.Desired), revised.GetReplicationFactor())
 	}); err != nil {
 		return nil, fmt.Errorf("%w: with %d active nodes, %w; add a node first", ErrInvalidRequest, len(activeNodes), err)
 	}
+	if err := revised.CheckNodesSuffice(); err != nil {
+		return nil, fmt.Errorf("%w: %w; add a node first", ErrInvalidRequest, err)
+	}
 	current := view.getDesiredAssignment() // keeps the moves of an interrupted run
 	planned, list := Plan(current, revised), revised.GetNodeList()
-	if revised.HasInitialNodeList() && !slices.EqualFunc(planned, current, slices.Equal) {
-		list.Revision++ // nodes refuse an operator's moves under the initial node list
+	// Nodes refuse an operator's moves under the initial node list, and take another number of replicas only with a new revision.
+	isRefused := revised.HasInitialNodeList() && !slices.EqualFunc(planned, current, slices.Equal)
+	if isRefused || view.hasOtherReplicationFactor(revised) {
+		list.Revision = o.cluster.Revision + 1
 	}
 	if err := o.publishList(ctx, view, list); err != nil {
 		return nil, err
@@ -44,6 +49,14 @@ func (o *Operator) rebalanceOnto(ctx context.Context, nodes []config.Node) (*Vie
 		return nil, err
 	}
 	return o.WaitUntilHealthy(ctx)
+}
+
+// hasOtherReplicationFactor reports whether a node or a shard has another number of replicas than cluster.
+func (v *View) hasOtherReplicationFactor(cluster *config.Cluster) bool {
+	return slices.ContainsFunc(v.shards, func(shard shardView) bool { return len(shard.Desired) != cluster.GetReplicaCount() }) ||
+		slices.ContainsFunc(v.nodes, func(node nodeView) bool {
+			return node.err == nil && node.placement.ReplicationFactor != cluster.GetReplicationFactor()
+		})
 }
 
 func (v *View) getDesiredAssignment() Assignment {

@@ -23,6 +23,7 @@ type NodePlacement struct {
 	ClusterID           string                      `json:"cluster_id"`
 	Node                model.NodeID                `json:"node"`
 	InitialNodeCount    int                         `json:"initial_nodes"`
+	ReplicationFactor   int                         `json:"replication_factor"`
 	Version             string                      `json:"version"`
 	Revision            uint64                      `json:"revision"`
 	NodeListDigest      string                      `json:"node_list_digest"`
@@ -76,6 +77,7 @@ func (s *Server) getPlacement(request *http.Request) (*NodePlacement, error) {
 		ClusterID: cluster.ClusterID, Node: status.Node, InitialNodeCount: cluster.InitialNodeCount, Version: version.Get(),
 		Revision: cluster.Revision, NodeListDigest: cluster.GetNodeList().ComputeDigest(), IsConfigOutdated: status.IsConfigOutdated,
 		IsDraining: status.IsDraining, ServingShards: status.ServingShards, RestoringShardCount: status.Stats.RestoringShards, Replicas: status.replicas,
+		ReplicationFactor:  cluster.GetReplicationFactor(),
 		IsIdle:             status.Load.IsIdle,
 		HasHistoryConflict: status.Replication.ConflictingReplicas > 0, HasUncreatedShards: status.Replication.UncreatedReplicas > 0,
 	}, nil

@@ -63,7 +63,7 @@ func openDataDirectory(path string, cluster *config.Cluster, node model.NodeID, 
 	}
 	if err := d.prepare(identity{
 		ClusterID: cluster.ClusterID, Node: node, ShardCount: cluster.ShardCount,
-		InitialNodes: cluster.InitialNodeCount, InitialZones: strings.Join(cluster.InitialZones, ","),
+		InitialNodes: cluster.InitialNodeCount, InitialZones: strings.Join(cluster.InitialZones, ","), InitialReplicaCount: cluster.InitialReplicaCount,
 	}, upgradeSteps); err != nil {
 		return nil, errors.Join(err, d.close())
 	}

@@ -29,6 +29,8 @@ type identity struct {
 	ShardCount   int          `json:"shards"`
 	InitialNodes int          `json:"initial_nodes"`
 	InitialZones string       `json:"initial_zones,omitempty"` // comma-separated
+	// InitialReplicaCount is 0 for the default.
+	InitialReplicaCount int `json:"initial_replica_count,omitempty"`
 }
 
 func appendChecksumLine(line []byte) []byte {

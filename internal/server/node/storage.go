@@ -64,7 +64,7 @@ func (s *server) openRowStore() (err error) {
 		PredatesValueFiles: replication.HasLegacyHistory, // One release introduced both.
 		MustExist:          s.directory.hasEntry(RaftLogDirectoryName),
 		CacheBytes:         computeRowCacheBytes(s.options.Cluster, s.options.Node, getHostMemoryBytes()),
-		ReplicaCount:       s.options.Cluster.ShardCount * 3 / max(len(s.options.Cluster.Nodes), 3),
+		ReplicaCount:       s.options.Cluster.ShardCount * s.options.Cluster.GetReplicaCount() / len(s.options.Cluster.Nodes),
 		MaxLogBytes:        s.options.Cluster.Limits.RaftLogMiB << 20,
 		Scheduler:          s.options.scheduler,
 		Logger:             s.options.Logger,

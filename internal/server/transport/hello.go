@@ -66,10 +66,10 @@ type hello struct {
 func (t *Transport) makeHello(peer model.NodeID, lane wire.Lane) hello {
 	cluster, peers := t.options.Cluster, t.peers.Load()
 	sharedTimers := cluster.Timers
-	sharedTimers.Rebuild = 0 // affects no safety rule, so a rolling restart may change it
+	sharedTimers.Demotion, sharedTimers.Rebuild = 0, 0 // affect no safety rule, so a rolling restart may change them
 	timers, _ := binary.Append(nil, binary.LittleEndian, sharedTimers)
 	return hello{
-		ClusterHash:      xxhash.Sum64String(fmt.Sprint(cluster.ClusterID, cluster.InitialZones)),
+		ClusterHash:      xxhash.Sum64String(fmt.Sprint(cluster.ClusterID, cluster.InitialZones, cluster.InitialReplicaCount)),
 		TimersHash:       xxhash.Sum64(timers),
 		ShardCount:       uint32(cluster.ShardCount),
 		InitialNodeCount: uint32(cluster.InitialNodeCount),
