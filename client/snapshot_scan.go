@@ -114,22 +114,28 @@ func (s *Snapshot) ShardCount() int { return s.shardCount }
 
 // Scan yields the rows whose keys start with prefix, in the byte order of their keys. An error is the last element.
 func (s *Snapshot) Scan(ctx context.Context, prefix string) iter.Seq2[KeyValue, error] {
-	return s.scanShards(ctx, prefix, model.ListPrefixShards(prefix, s.shardCount))
+	return s.scanShards(ctx, prefix, model.ListPrefixShards(prefix, s.shardCount), false)
 }
 
 // ScanShard is Scan for the rows of one shard, from 0 to ShardCount()-1. Use it to read in parallel.
 func (s *Snapshot) ScanShard(ctx context.Context, prefix string, shard int) iter.Seq2[KeyValue, error] {
-	return s.scanShards(ctx, prefix, []model.ShardID{model.ShardID(shard)})
+	return s.scanShards(ctx, prefix, []model.ShardID{model.ShardID(shard)}, false)
 }
 
-func (s *Snapshot) scanShards(ctx context.Context, prefix string, shards []model.ShardID) iter.Seq2[KeyValue, error] {
+// ScanShardForBackup yields all that Client.Restore needs of one shard: its rows, and then
+// the records of Client.RunStepsOnce, whose keys exceed MaxKeyBytes.
+func (s *Snapshot) ScanShardForBackup(ctx context.Context, shard int) iter.Seq2[KeyValue, error] {
+	return s.scanShards(ctx, "", []model.ShardID{model.ShardID(shard)}, true)
+}
+
+func (s *Snapshot) scanShards(ctx context.Context, prefix string, shards []model.ShardID, includesRecords bool) iter.Seq2[KeyValue, error] {
 	return func(yield func(KeyValue, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		s.client.scanBudget.cursorCount.Add(int64(len(shards)))
 		defer s.client.scanBudget.cursorCount.Add(-int64(len(shards)))
 		var rowErr error
-		cursors, err := s.startCursors(ctx, prefix, shards)
+		cursors, err := s.startCursors(ctx, prefix, shards, includesRecords)
 		if err == nil {
 			err = cursors.mergeRows(func(row KeyValue) bool {
 				if rowErr = s.startRead(); ctx.Err() != nil {
@@ -148,12 +154,12 @@ func (s *Snapshot) scanShards(ctx context.Context, prefix string, shards []model
 	}
 }
 
-func (s *Snapshot) startCursors(ctx context.Context, prefix string, shards []model.ShardID) (cursorHeap, error) {
+func (s *Snapshot) startCursors(ctx context.Context, prefix string, shards []model.ShardID, includesRecords bool) (cursorHeap, error) {
 	// A shorter value costs less to keep than to read again.
 	const minOmittedBytes = 4 << 10
 	cursors, slots := make(cursorHeap, len(shards)), make(chan struct{}, maxParallelPages)
 	for index, shard := range shards {
-		request := &pb.ScanRowsRequest{Snapshot: s.token, Prefix: []byte(prefix), Shard: new(uint32(shard)), Packed: true}
+		request := &pb.ScanRowsRequest{Snapshot: s.token, Prefix: []byte(prefix), Shard: new(uint32(shard)), Packed: true, IncludeRequestRecords: includesRecords}
 		cursors[index] = startCursor(func(doublingCount int) scanPage {
 			slots <- struct{}{}
 			defer func() { <-slots }()

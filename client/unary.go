@@ -25,8 +25,15 @@ type unaryMethod[Request, Response any] func(*connection, context.Context, Reque
 // callShard makes a call that is safe to repeat, first on the node that leads shard, and after a fault on any.
 func callShard[Request, Response any](
 	ctx context.Context, c *Client, shard model.ShardID, method unaryMethod[Request, Response], request Request,
+) (Response, error) {
+	return callLeader(ctx, c, fmt.Sprintf("{%d}", shard), method, request)
+}
+
+// callLeader is callShard for the shard of shardKey.
+func callLeader[Request, Response any](
+	ctx context.Context, c *Client, shardKey string, method unaryMethod[Request, Response], request Request,
 ) (response Response, err error) {
-	deadline, shardKey := time.Now().Add(unaryTotalTimeouts*c.options.NodeTimeout), fmt.Sprintf("{%d}", shard)
+	deadline := time.Now().Add(unaryTotalTimeouts * c.options.NodeTimeout)
 	for attempt := 1; ; attempt++ {
 		var chosen *stream
 		if err := c.pool.waitForRoutes(ctx, func(routes *routes) bool {
@@ -60,6 +67,8 @@ func (s *stream) startUnaryCall(ctx context.Context, timeout time.Duration, requ
 	switch request.(type) {
 	case *pb.GetRowsRequest, *pb.ScanRowsRequest:
 		callContext, cancel = withReadTimeout(ctx, timeout, &s.connection.transfers)
+	case *pb.RunStepsRequest: // It may wait for locks.
+		callContext, cancel = context.WithCancel(ctx)
 	default:
 		callContext, cancel = context.WithTimeout(ctx, timeout)
 	}
@@ -84,6 +93,8 @@ func isUpload(request any) bool {
 		return true
 	case *pb.GetRowsRequest:
 		return request.SizeVT() > maxMovableRequestBytes
+	case *pb.RunStepsRequest:
+		return request.SizeVT() > maxMovableRequestBytes
 	default:
 		return false
 	}
@@ -100,6 +111,8 @@ func convertStatus(result *status.Status) (isTransient bool, err error) {
 		cause = ErrInvalidArgument
 	case codes.FailedPrecondition:
 		cause = errShardRefused
+	case codes.AlreadyExists:
+		cause = ErrKeyReused
 	case codes.DataLoss:
 	case codes.ResourceExhausted:
 		cause, isTransient = ErrOverloaded, true

@@ -309,8 +309,10 @@ type ScanRowsRequest struct {
 	Packed bool `protobuf:"varint,7,opt,name=packed,proto3" json:"packed,omitempty"`
 	// With packed, unless it is 0: the page ends before a row that would take packed_rows beyond this size, even its first.
 	MaxPackedBytes uint32 `protobuf:"varint,8,opt,name=max_packed_bytes,json=maxPackedBytes,proto3" json:"max_packed_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For backups, with packed and without a prefix: the rows are followed by the records of StoreService.RunSteps, whose keys exceed 1,024 bytes.
+	IncludeRequestRecords bool `protobuf:"varint,9,opt,name=include_request_records,json=includeRequestRecords,proto3" json:"include_request_records,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ScanRowsRequest) Reset() {
@@ -397,6 +399,13 @@ func (x *ScanRowsRequest) GetMaxPackedBytes() uint32 {
 		return x.MaxPackedBytes
 	}
 	return 0
+}
+
+func (x *ScanRowsRequest) GetIncludeRequestRecords() bool {
+	if x != nil {
+		return x.IncludeRequestRecords
+	}
+	return false
 }
 
 // ScanRowsResponse is one page. It may be shorter than the limits, but has a row or omitted_key if has_more is set.
@@ -665,7 +674,7 @@ const file_edgechase_v1_snapshot_proto_rawDesc = "" +
 	"\x0fGetRowsResponse\x12*\n" +
 	"\x04rows\x18\x01 \x03(\v2\x16.edgechase.v1.KeyValueR\x04rows\x12 \n" +
 	"\fnode_time_us\x18\x02 \x01(\x04R\n" +
-	"nodeTimeUs\"\x85\x02\n" +
+	"nodeTimeUs\"\xbd\x02\n" +
 	"\x0fScanRowsRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1f\n" +
@@ -675,7 +684,8 @@ const file_edgechase_v1_snapshot_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12\x19\n" +
 	"\x05shard\x18\x06 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x16\n" +
 	"\x06packed\x18\a \x01(\bR\x06packed\x12(\n" +
-	"\x10max_packed_bytes\x18\b \x01(\rR\x0emaxPackedBytesB\b\n" +
+	"\x10max_packed_bytes\x18\b \x01(\rR\x0emaxPackedBytes\x126\n" +
+	"\x17include_request_records\x18\t \x01(\bR\x15includeRequestRecordsB\b\n" +
 	"\x06_shard\"\xbd\x01\n" +
 	"\x10ScanRowsResponse\x12*\n" +
 	"\x04rows\x18\x01 \x03(\v2\x16.edgechase.v1.KeyValueR\x04rows\x12\x19\n" +

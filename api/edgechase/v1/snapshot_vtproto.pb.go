@@ -152,6 +152,7 @@ func (m *ScanRowsRequest) CloneVT() *ScanRowsRequest {
 	r.MaxBytes = m.MaxBytes
 	r.Packed = m.Packed
 	r.MaxPackedBytes = m.MaxPackedBytes
+	r.IncludeRequestRecords = m.IncludeRequestRecords
 	if rhs := m.Snapshot; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -557,6 +558,16 @@ func (m *ScanRowsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludeRequestRecords {
+		i--
+		if m.IncludeRequestRecords {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.MaxPackedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxPackedBytes))
 		i--
@@ -954,6 +965,9 @@ func (m *ScanRowsRequest) SizeVT() (n int) {
 	}
 	if m.MaxPackedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxPackedBytes))
+	}
+	if m.IncludeRequestRecords {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1813,6 +1827,26 @@ func (m *ScanRowsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludeRequestRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludeRequestRecords = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3050,6 +3084,26 @@ func (m *ScanRowsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludeRequestRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludeRequestRecords = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

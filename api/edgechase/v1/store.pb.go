@@ -337,6 +337,205 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{3}
 }
 
+// RunStepsRequest is one whole transaction.
+type RunStepsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 9,999 steps.
+	Steps []*Step `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Names this request in the whole cluster, in at most 256 bytes. It is required if a step writes. Requests with one key
+	// are applied once, and all get the first result, for at least limits.request_retention (default 24 h) after it.
+	// A {tag} at its start selects the shard of its record, as for a row. With a key, the result may have up to 1,000,000 bytes.
+	IdempotencyKey []byte `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// As in Call. These and the fields below may differ between repetitions.
+	Label    string `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
+	Class    string `protobuf:"bytes,4,opt,name=class,proto3" json:"class,omitempty"`
+	Priority uint32 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
+	// Limit on the time for which an attempt waits for locks, after which the error is ABORTED. With 0, only the call's deadline applies.
+	LockTimeoutUs uint64 `protobuf:"varint,6,opt,name=lock_timeout_us,json=lockTimeoutUs,proto3" json:"lock_timeout_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunStepsRequest) Reset() {
+	*x = RunStepsRequest{}
+	mi := &file_edgechase_v1_store_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunStepsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunStepsRequest) ProtoMessage() {}
+
+func (x *RunStepsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgechase_v1_store_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunStepsRequest.ProtoReflect.Descriptor instead.
+func (*RunStepsRequest) Descriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *RunStepsRequest) GetSteps() []*Step {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *RunStepsRequest) GetIdempotencyKey() []byte {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return nil
+}
+
+func (x *RunStepsRequest) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *RunStepsRequest) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
+func (x *RunStepsRequest) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *RunStepsRequest) GetLockTimeoutUs() uint64 {
+	if x != nil {
+		return x.LockTimeoutUs
+	}
+	return 0
+}
+
+// RunStepsResponse is the final result of a request.
+type RunStepsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// OUTCOME_COMMITTED or OUTCOME_CONDITION_FAILED. After the latter, no step has taken effect.
+	Outcome Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=edgechase.v1.Outcome" json:"outcome,omitempty"`
+	// With OUTCOME_COMMITTED: each step's row after that step, as in Reply.rows.
+	Rows []*Row `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	// With OUTCOME_CONDITION_FAILED: the step that failed, and an explanation for a person.
+	FailedStepIndex uint32 `protobuf:"varint,3,opt,name=failed_step_index,json=failedStepIndex,proto3" json:"failed_step_index,omitempty"`
+	Detail          string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	// The transaction that produced this result.
+	TxnId string `protobuf:"bytes,5,opt,name=txn_id,json=txnId,proto3" json:"txn_id,omitempty"`
+	// An earlier request with the same idempotency_key produced this result.
+	Repeated bool `protobuf:"varint,6,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// With OUTCOME_CONDITION_FAILED: what that step found. A value above 1,024 bytes is truncated.
+	FailedRow *Row `protobuf:"bytes,7,opt,name=failed_row,json=failedRow,proto3" json:"failed_row,omitempty"`
+	// As in Reply.
+	LockPoint     uint64 `protobuf:"fixed64,8,opt,name=lock_point,json=lockPoint,proto3" json:"lock_point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunStepsResponse) Reset() {
+	*x = RunStepsResponse{}
+	mi := &file_edgechase_v1_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunStepsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunStepsResponse) ProtoMessage() {}
+
+func (x *RunStepsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgechase_v1_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunStepsResponse.ProtoReflect.Descriptor instead.
+func (*RunStepsResponse) Descriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RunStepsResponse) GetOutcome() Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *RunStepsResponse) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *RunStepsResponse) GetFailedStepIndex() uint32 {
+	if x != nil {
+		return x.FailedStepIndex
+	}
+	return 0
+}
+
+func (x *RunStepsResponse) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *RunStepsResponse) GetTxnId() string {
+	if x != nil {
+		return x.TxnId
+	}
+	return ""
+}
+
+func (x *RunStepsResponse) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
+}
+
+func (x *RunStepsResponse) GetFailedRow() *Row {
+	if x != nil {
+		return x.FailedRow
+	}
+	return nil
+}
+
+func (x *RunStepsResponse) GetLockPoint() uint64 {
+	if x != nil {
+		return x.LockPoint
+	}
+	return 0
+}
+
 // WatchHeartbeatsRequest starts heartbeats, which last until the client cancels the call.
 type WatchHeartbeatsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -346,7 +545,7 @@ type WatchHeartbeatsRequest struct {
 
 func (x *WatchHeartbeatsRequest) Reset() {
 	*x = WatchHeartbeatsRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[0]
+	mi := &file_edgechase_v1_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +557,7 @@ func (x *WatchHeartbeatsRequest) String() string {
 func (*WatchHeartbeatsRequest) ProtoMessage() {}
 
 func (x *WatchHeartbeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[0]
+	mi := &file_edgechase_v1_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +570,7 @@ func (x *WatchHeartbeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchHeartbeatsRequest.ProtoReflect.Descriptor instead.
 func (*WatchHeartbeatsRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{0}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{2}
 }
 
 // WatchHeartbeatsResponse is one heartbeat.
@@ -383,7 +582,7 @@ type WatchHeartbeatsResponse struct {
 
 func (x *WatchHeartbeatsResponse) Reset() {
 	*x = WatchHeartbeatsResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[1]
+	mi := &file_edgechase_v1_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +594,7 @@ func (x *WatchHeartbeatsResponse) String() string {
 func (*WatchHeartbeatsResponse) ProtoMessage() {}
 
 func (x *WatchHeartbeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[1]
+	mi := &file_edgechase_v1_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +607,7 @@ func (x *WatchHeartbeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchHeartbeatsResponse.ProtoReflect.Descriptor instead.
 func (*WatchHeartbeatsResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{1}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{3}
 }
 
 // SessionRequest is a batch of calls, which are started in order. A request
@@ -424,7 +623,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[2]
+	mi := &file_edgechase_v1_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +635,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[2]
+	mi := &file_edgechase_v1_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +648,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{2}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SessionRequest) GetCalls() []*Call {
@@ -478,7 +677,7 @@ type ClassBacklog struct {
 
 func (x *ClassBacklog) Reset() {
 	*x = ClassBacklog{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[3]
+	mi := &file_edgechase_v1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +689,7 @@ func (x *ClassBacklog) String() string {
 func (*ClassBacklog) ProtoMessage() {}
 
 func (x *ClassBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[3]
+	mi := &file_edgechase_v1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +702,7 @@ func (x *ClassBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassBacklog.ProtoReflect.Descriptor instead.
 func (*ClassBacklog) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{3}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClassBacklog) GetClass() string {
@@ -532,7 +731,7 @@ type SendBulkCallsRequest struct {
 
 func (x *SendBulkCallsRequest) Reset() {
 	*x = SendBulkCallsRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[4]
+	mi := &file_edgechase_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +743,7 @@ func (x *SendBulkCallsRequest) String() string {
 func (*SendBulkCallsRequest) ProtoMessage() {}
 
 func (x *SendBulkCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[4]
+	mi := &file_edgechase_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +756,7 @@ func (x *SendBulkCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendBulkCallsRequest.ProtoReflect.Descriptor instead.
 func (*SendBulkCallsRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SendBulkCallsRequest) GetCalls() []*Call {
@@ -583,7 +782,7 @@ type SendBulkCallsResponse struct {
 
 func (x *SendBulkCallsResponse) Reset() {
 	*x = SendBulkCallsResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[5]
+	mi := &file_edgechase_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +794,7 @@ func (x *SendBulkCallsResponse) String() string {
 func (*SendBulkCallsResponse) ProtoMessage() {}
 
 func (x *SendBulkCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[5]
+	mi := &file_edgechase_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +807,7 @@ func (x *SendBulkCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendBulkCallsResponse.ProtoReflect.Descriptor instead.
 func (*SendBulkCallsResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 // SessionResponse is a batch of replies.
@@ -628,7 +827,7 @@ type SessionResponse struct {
 
 func (x *SessionResponse) Reset() {
 	*x = SessionResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[6]
+	mi := &file_edgechase_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +839,7 @@ func (x *SessionResponse) String() string {
 func (*SessionResponse) ProtoMessage() {}
 
 func (x *SessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[6]
+	mi := &file_edgechase_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +852,7 @@ func (x *SessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionResponse.ProtoReflect.Descriptor instead.
 func (*SessionResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SessionResponse) GetReplies() []*Reply {
@@ -693,13 +892,15 @@ type AdmissionReport struct {
 	ServiceTimeUs uint64 `protobuf:"varint,2,opt,name=service_time_us,json=serviceTimeUs,proto3" json:"service_time_us,omitempty"`
 	// While the class is congested, the least Call.deadline_us that the node accepts. Otherwise 0.
 	MinDeadlineUs uint64 `protobuf:"varint,3,opt,name=min_deadline_us,json=minDeadlineUs,proto3" json:"min_deadline_us,omitempty"`
+	// Conflicts at locks congest the class. Its calls then run faster if they do not begin in their order of arrival.
+	IsLockLimited bool `protobuf:"varint,4,opt,name=is_lock_limited,json=isLockLimited,proto3" json:"is_lock_limited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdmissionReport) Reset() {
 	*x = AdmissionReport{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[7]
+	mi := &file_edgechase_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +912,7 @@ func (x *AdmissionReport) String() string {
 func (*AdmissionReport) ProtoMessage() {}
 
 func (x *AdmissionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[7]
+	mi := &file_edgechase_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +925,7 @@ func (x *AdmissionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmissionReport.ProtoReflect.Descriptor instead.
 func (*AdmissionReport) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AdmissionReport) GetDelayUs() uint64 {
@@ -748,6 +949,13 @@ func (x *AdmissionReport) GetMinDeadlineUs() uint64 {
 	return 0
 }
 
+func (x *AdmissionReport) GetIsLockLimited() bool {
+	if x != nil {
+		return x.IsLockLimited
+	}
+	return false
+}
+
 // WaitNotice precedes the reply to a first call.
 type WaitNotice struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -763,7 +971,7 @@ type WaitNotice struct {
 
 func (x *WaitNotice) Reset() {
 	*x = WaitNotice{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[8]
+	mi := &file_edgechase_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +983,7 @@ func (x *WaitNotice) String() string {
 func (*WaitNotice) ProtoMessage() {}
 
 func (x *WaitNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[8]
+	mi := &file_edgechase_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +996,7 @@ func (x *WaitNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitNotice.ProtoReflect.Descriptor instead.
 func (*WaitNotice) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WaitNotice) GetHandle() uint64 {
@@ -869,7 +1077,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[9]
+	mi := &file_edgechase_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1089,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[9]
+	mi := &file_edgechase_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1102,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Placement) GetLoopCount() uint32 {
@@ -1016,7 +1224,7 @@ type ReservedIDs struct {
 
 func (x *ReservedIDs) Reset() {
 	*x = ReservedIDs{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[10]
+	mi := &file_edgechase_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1236,7 @@ func (x *ReservedIDs) String() string {
 func (*ReservedIDs) ProtoMessage() {}
 
 func (x *ReservedIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[10]
+	mi := &file_edgechase_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1249,7 @@ func (x *ReservedIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservedIDs.ProtoReflect.Descriptor instead.
 func (*ReservedIDs) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReservedIDs) GetCoordinator() uint32 {
@@ -1132,7 +1340,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[11]
+	mi := &file_edgechase_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1352,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[11]
+	mi := &file_edgechase_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1365,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Call) GetHandle() uint64 {
@@ -1337,7 +1545,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[12]
+	mi := &file_edgechase_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1557,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[12]
+	mi := &file_edgechase_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1570,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Step) GetKind() StepKind {
@@ -1422,7 +1630,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[13]
+	mi := &file_edgechase_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1642,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[13]
+	mi := &file_edgechase_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1655,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Resume) GetTxnId() string {
@@ -1484,7 +1692,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[14]
+	mi := &file_edgechase_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1704,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[14]
+	mi := &file_edgechase_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1717,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Write) GetKey() []byte {
@@ -1576,7 +1784,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[15]
+	mi := &file_edgechase_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1796,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[15]
+	mi := &file_edgechase_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1809,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reply) GetHandle() uint64 {
@@ -1723,7 +1931,7 @@ type LockConflict struct {
 
 func (x *LockConflict) Reset() {
 	*x = LockConflict{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[16]
+	mi := &file_edgechase_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1943,7 @@ func (x *LockConflict) String() string {
 func (*LockConflict) ProtoMessage() {}
 
 func (x *LockConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[16]
+	mi := &file_edgechase_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1956,7 @@ func (x *LockConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockConflict.ProtoReflect.Descriptor instead.
 func (*LockConflict) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LockConflict) GetKey() []byte {
@@ -1783,7 +1991,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[17]
+	mi := &file_edgechase_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +2003,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[17]
+	mi := &file_edgechase_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +2016,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Row) GetValue() []byte {
@@ -1840,7 +2048,7 @@ type Deadlock struct {
 
 func (x *Deadlock) Reset() {
 	*x = Deadlock{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[18]
+	mi := &file_edgechase_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2060,7 @@ func (x *Deadlock) String() string {
 func (*Deadlock) ProtoMessage() {}
 
 func (x *Deadlock) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[18]
+	mi := &file_edgechase_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2073,7 @@ func (x *Deadlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deadlock.ProtoReflect.Descriptor instead.
 func (*Deadlock) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Deadlock) GetCertificateId() string {
@@ -1904,7 +2112,7 @@ type CycleMember struct {
 
 func (x *CycleMember) Reset() {
 	*x = CycleMember{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[19]
+	mi := &file_edgechase_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2124,7 @@ func (x *CycleMember) String() string {
 func (*CycleMember) ProtoMessage() {}
 
 func (x *CycleMember) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[19]
+	mi := &file_edgechase_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2137,7 @@ func (x *CycleMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleMember.ProtoReflect.Descriptor instead.
 func (*CycleMember) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CycleMember) GetTxnId() string {
@@ -1990,7 +2198,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[20]
+	mi := &file_edgechase_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2210,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[20]
+	mi := &file_edgechase_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2223,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetOutcomeRequest) GetTxnId() string {
@@ -2059,7 +2267,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[21]
+	mi := &file_edgechase_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2279,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[21]
+	mi := &file_edgechase_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2292,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() Outcome {
@@ -2124,7 +2332,7 @@ type ListLeadersRequest struct {
 
 func (x *ListLeadersRequest) Reset() {
 	*x = ListLeadersRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[22]
+	mi := &file_edgechase_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2344,7 @@ func (x *ListLeadersRequest) String() string {
 func (*ListLeadersRequest) ProtoMessage() {}
 
 func (x *ListLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[22]
+	mi := &file_edgechase_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2357,7 @@ func (x *ListLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeadersRequest.ProtoReflect.Descriptor instead.
 func (*ListLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 // ListLeadersResponse is a routing hint, which may be out of date.
@@ -2163,7 +2371,7 @@ type ListLeadersResponse struct {
 
 func (x *ListLeadersResponse) Reset() {
 	*x = ListLeadersResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[23]
+	mi := &file_edgechase_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2383,7 @@ func (x *ListLeadersResponse) String() string {
 func (*ListLeadersResponse) ProtoMessage() {}
 
 func (x *ListLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[23]
+	mi := &file_edgechase_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2396,7 @@ func (x *ListLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeadersResponse.ProtoReflect.Descriptor instead.
 func (*ListLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListLeadersResponse) GetClientAddresses() []string {
@@ -2202,7 +2410,25 @@ var File_edgechase_v1_store_proto protoreflect.FileDescriptor
 
 const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x18edgechase/v1/store.proto\x12\fedgechase.v1\"\x18\n" +
+	"\x18edgechase/v1/store.proto\x12\fedgechase.v1\"\xd4\x01\n" +
+	"\x0fRunStepsRequest\x12(\n" +
+	"\x05steps\x18\x01 \x03(\v2\x12.edgechase.v1.StepR\x05steps\x12'\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x14\n" +
+	"\x05label\x18\x03 \x01(\tR\x05label\x12\x14\n" +
+	"\x05class\x18\x04 \x01(\tR\x05class\x12\x1a\n" +
+	"\bpriority\x18\x05 \x01(\rR\bpriority\x12&\n" +
+	"\x0flock_timeout_us\x18\x06 \x01(\x04R\rlockTimeoutUs\"\xb2\x02\n" +
+	"\x10RunStepsResponse\x12/\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2\x15.edgechase.v1.OutcomeR\aoutcome\x12%\n" +
+	"\x04rows\x18\x02 \x03(\v2\x11.edgechase.v1.RowR\x04rows\x12*\n" +
+	"\x11failed_step_index\x18\x03 \x01(\rR\x0ffailedStepIndex\x12\x16\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x15\n" +
+	"\x06txn_id\x18\x05 \x01(\tR\x05txnId\x12\x1a\n" +
+	"\brepeated\x18\x06 \x01(\bR\brepeated\x120\n" +
+	"\n" +
+	"failed_row\x18\a \x01(\v2\x11.edgechase.v1.RowR\tfailedRow\x12\x1d\n" +
+	"\n" +
+	"lock_point\x18\b \x01(\x06R\tlockPoint\"\x18\n" +
 	"\x16WatchHeartbeatsRequest\"\x19\n" +
 	"\x17WatchHeartbeatsResponse\"r\n" +
 	"\x0eSessionRequest\x12(\n" +
@@ -2222,11 +2448,12 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x125\n" +
 	"\tplacement\x18\x03 \x01(\v2\x17.edgechase.v1.PlacementR\tplacement\x12;\n" +
 	"\fwait_notices\x18\v \x03(\v2\x18.edgechase.v1.WaitNoticeR\vwaitNoticesJ\x04\b\n" +
-	"\x10\v\"|\n" +
+	"\x10\v\"\xa4\x01\n" +
 	"\x0fAdmissionReport\x12\x19\n" +
 	"\bdelay_us\x18\x01 \x01(\x04R\adelayUs\x12&\n" +
 	"\x0fservice_time_us\x18\x02 \x01(\x04R\rserviceTimeUs\x12&\n" +
-	"\x0fmin_deadline_us\x18\x03 \x01(\x04R\rminDeadlineUs\"\xb8\x01\n" +
+	"\x0fmin_deadline_us\x18\x03 \x01(\x04R\rminDeadlineUs\x12&\n" +
+	"\x0fis_lock_limited\x18\x04 \x01(\bR\risLockLimited\"\xb8\x01\n" +
 	"\n" +
 	"WaitNotice\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12-\n" +
@@ -2399,8 +2626,9 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x0fOUTCOME_UNKNOWN\x10\n" +
 	"\x12\x1c\n" +
 	"\x18OUTCOME_INVALID_ARGUMENT\x10\v\x12\x1c\n" +
-	"\x18OUTCOME_CONDITION_FAILED\x10\f2\xbd\x03\n" +
-	"\fStoreService\x12J\n" +
+	"\x18OUTCOME_CONDITION_FAILED\x10\f2\x88\x04\n" +
+	"\fStoreService\x12I\n" +
+	"\bRunSteps\x12\x1d.edgechase.v1.RunStepsRequest\x1a\x1e.edgechase.v1.RunStepsResponse\x12J\n" +
 	"\aSession\x12\x1c.edgechase.v1.SessionRequest\x1a\x1d.edgechase.v1.SessionResponse(\x010\x01\x12Z\n" +
 	"\rSendBulkCalls\x12\".edgechase.v1.SendBulkCallsRequest\x1a#.edgechase.v1.SendBulkCallsResponse(\x01\x12O\n" +
 	"\n" +
@@ -2421,76 +2649,84 @@ func file_edgechase_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_edgechase_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_edgechase_v1_store_proto_goTypes = []any{
 	(WaitCause)(0),                  // 0: edgechase.v1.WaitCause
 	(Operation)(0),                  // 1: edgechase.v1.Operation
 	(StepKind)(0),                   // 2: edgechase.v1.StepKind
 	(Outcome)(0),                    // 3: edgechase.v1.Outcome
-	(*WatchHeartbeatsRequest)(nil),  // 4: edgechase.v1.WatchHeartbeatsRequest
-	(*WatchHeartbeatsResponse)(nil), // 5: edgechase.v1.WatchHeartbeatsResponse
-	(*SessionRequest)(nil),          // 6: edgechase.v1.SessionRequest
-	(*ClassBacklog)(nil),            // 7: edgechase.v1.ClassBacklog
-	(*SendBulkCallsRequest)(nil),    // 8: edgechase.v1.SendBulkCallsRequest
-	(*SendBulkCallsResponse)(nil),   // 9: edgechase.v1.SendBulkCallsResponse
-	(*SessionResponse)(nil),         // 10: edgechase.v1.SessionResponse
-	(*AdmissionReport)(nil),         // 11: edgechase.v1.AdmissionReport
-	(*WaitNotice)(nil),              // 12: edgechase.v1.WaitNotice
-	(*Placement)(nil),               // 13: edgechase.v1.Placement
-	(*ReservedIDs)(nil),             // 14: edgechase.v1.ReservedIDs
-	(*Call)(nil),                    // 15: edgechase.v1.Call
-	(*Step)(nil),                    // 16: edgechase.v1.Step
-	(*Resume)(nil),                  // 17: edgechase.v1.Resume
-	(*Write)(nil),                   // 18: edgechase.v1.Write
-	(*Reply)(nil),                   // 19: edgechase.v1.Reply
-	(*LockConflict)(nil),            // 20: edgechase.v1.LockConflict
-	(*Row)(nil),                     // 21: edgechase.v1.Row
-	(*Deadlock)(nil),                // 22: edgechase.v1.Deadlock
-	(*CycleMember)(nil),             // 23: edgechase.v1.CycleMember
-	(*GetOutcomeRequest)(nil),       // 24: edgechase.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),      // 25: edgechase.v1.GetOutcomeResponse
-	(*ListLeadersRequest)(nil),      // 26: edgechase.v1.ListLeadersRequest
-	(*ListLeadersResponse)(nil),     // 27: edgechase.v1.ListLeadersResponse
+	(*RunStepsRequest)(nil),         // 4: edgechase.v1.RunStepsRequest
+	(*RunStepsResponse)(nil),        // 5: edgechase.v1.RunStepsResponse
+	(*WatchHeartbeatsRequest)(nil),  // 6: edgechase.v1.WatchHeartbeatsRequest
+	(*WatchHeartbeatsResponse)(nil), // 7: edgechase.v1.WatchHeartbeatsResponse
+	(*SessionRequest)(nil),          // 8: edgechase.v1.SessionRequest
+	(*ClassBacklog)(nil),            // 9: edgechase.v1.ClassBacklog
+	(*SendBulkCallsRequest)(nil),    // 10: edgechase.v1.SendBulkCallsRequest
+	(*SendBulkCallsResponse)(nil),   // 11: edgechase.v1.SendBulkCallsResponse
+	(*SessionResponse)(nil),         // 12: edgechase.v1.SessionResponse
+	(*AdmissionReport)(nil),         // 13: edgechase.v1.AdmissionReport
+	(*WaitNotice)(nil),              // 14: edgechase.v1.WaitNotice
+	(*Placement)(nil),               // 15: edgechase.v1.Placement
+	(*ReservedIDs)(nil),             // 16: edgechase.v1.ReservedIDs
+	(*Call)(nil),                    // 17: edgechase.v1.Call
+	(*Step)(nil),                    // 18: edgechase.v1.Step
+	(*Resume)(nil),                  // 19: edgechase.v1.Resume
+	(*Write)(nil),                   // 20: edgechase.v1.Write
+	(*Reply)(nil),                   // 21: edgechase.v1.Reply
+	(*LockConflict)(nil),            // 22: edgechase.v1.LockConflict
+	(*Row)(nil),                     // 23: edgechase.v1.Row
+	(*Deadlock)(nil),                // 24: edgechase.v1.Deadlock
+	(*CycleMember)(nil),             // 25: edgechase.v1.CycleMember
+	(*GetOutcomeRequest)(nil),       // 26: edgechase.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),      // 27: edgechase.v1.GetOutcomeResponse
+	(*ListLeadersRequest)(nil),      // 28: edgechase.v1.ListLeadersRequest
+	(*ListLeadersResponse)(nil),     // 29: edgechase.v1.ListLeadersResponse
 }
 var file_edgechase_v1_store_proto_depIdxs = []int32{
-	15, // 0: edgechase.v1.SessionRequest.calls:type_name -> edgechase.v1.Call
-	7,  // 1: edgechase.v1.SessionRequest.backlogs:type_name -> edgechase.v1.ClassBacklog
-	15, // 2: edgechase.v1.SendBulkCallsRequest.calls:type_name -> edgechase.v1.Call
-	19, // 3: edgechase.v1.SessionResponse.replies:type_name -> edgechase.v1.Reply
-	13, // 4: edgechase.v1.SessionResponse.placement:type_name -> edgechase.v1.Placement
-	12, // 5: edgechase.v1.SessionResponse.wait_notices:type_name -> edgechase.v1.WaitNotice
-	0,  // 6: edgechase.v1.WaitNotice.cause:type_name -> edgechase.v1.WaitCause
-	11, // 7: edgechase.v1.WaitNotice.admission:type_name -> edgechase.v1.AdmissionReport
-	14, // 8: edgechase.v1.Placement.reserved_ids:type_name -> edgechase.v1.ReservedIDs
-	14, // 9: edgechase.v1.Placement.bulk_reserved_ids:type_name -> edgechase.v1.ReservedIDs
-	1,  // 10: edgechase.v1.Call.operation:type_name -> edgechase.v1.Operation
-	18, // 11: edgechase.v1.Call.writes:type_name -> edgechase.v1.Write
-	17, // 12: edgechase.v1.Call.resume:type_name -> edgechase.v1.Resume
-	16, // 13: edgechase.v1.Call.steps:type_name -> edgechase.v1.Step
-	2,  // 14: edgechase.v1.Step.kind:type_name -> edgechase.v1.StepKind
-	3,  // 15: edgechase.v1.Reply.outcome:type_name -> edgechase.v1.Outcome
-	21, // 16: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
-	22, // 17: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
-	20, // 18: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
-	3,  // 19: edgechase.v1.Reply.presumed_outcome:type_name -> edgechase.v1.Outcome
-	11, // 20: edgechase.v1.Reply.admission:type_name -> edgechase.v1.AdmissionReport
-	23, // 21: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
-	3,  // 22: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
-	6,  // 23: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
-	8,  // 24: edgechase.v1.StoreService.SendBulkCalls:input_type -> edgechase.v1.SendBulkCallsRequest
-	24, // 25: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
-	26, // 26: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
-	4,  // 27: edgechase.v1.StoreService.WatchHeartbeats:input_type -> edgechase.v1.WatchHeartbeatsRequest
-	10, // 28: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
-	9,  // 29: edgechase.v1.StoreService.SendBulkCalls:output_type -> edgechase.v1.SendBulkCallsResponse
-	25, // 30: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
-	27, // 31: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
-	5,  // 32: edgechase.v1.StoreService.WatchHeartbeats:output_type -> edgechase.v1.WatchHeartbeatsResponse
-	28, // [28:33] is the sub-list for method output_type
-	23, // [23:28] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 0: edgechase.v1.RunStepsRequest.steps:type_name -> edgechase.v1.Step
+	3,  // 1: edgechase.v1.RunStepsResponse.outcome:type_name -> edgechase.v1.Outcome
+	23, // 2: edgechase.v1.RunStepsResponse.rows:type_name -> edgechase.v1.Row
+	23, // 3: edgechase.v1.RunStepsResponse.failed_row:type_name -> edgechase.v1.Row
+	17, // 4: edgechase.v1.SessionRequest.calls:type_name -> edgechase.v1.Call
+	9,  // 5: edgechase.v1.SessionRequest.backlogs:type_name -> edgechase.v1.ClassBacklog
+	17, // 6: edgechase.v1.SendBulkCallsRequest.calls:type_name -> edgechase.v1.Call
+	21, // 7: edgechase.v1.SessionResponse.replies:type_name -> edgechase.v1.Reply
+	15, // 8: edgechase.v1.SessionResponse.placement:type_name -> edgechase.v1.Placement
+	14, // 9: edgechase.v1.SessionResponse.wait_notices:type_name -> edgechase.v1.WaitNotice
+	0,  // 10: edgechase.v1.WaitNotice.cause:type_name -> edgechase.v1.WaitCause
+	13, // 11: edgechase.v1.WaitNotice.admission:type_name -> edgechase.v1.AdmissionReport
+	16, // 12: edgechase.v1.Placement.reserved_ids:type_name -> edgechase.v1.ReservedIDs
+	16, // 13: edgechase.v1.Placement.bulk_reserved_ids:type_name -> edgechase.v1.ReservedIDs
+	1,  // 14: edgechase.v1.Call.operation:type_name -> edgechase.v1.Operation
+	20, // 15: edgechase.v1.Call.writes:type_name -> edgechase.v1.Write
+	19, // 16: edgechase.v1.Call.resume:type_name -> edgechase.v1.Resume
+	18, // 17: edgechase.v1.Call.steps:type_name -> edgechase.v1.Step
+	2,  // 18: edgechase.v1.Step.kind:type_name -> edgechase.v1.StepKind
+	3,  // 19: edgechase.v1.Reply.outcome:type_name -> edgechase.v1.Outcome
+	23, // 20: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
+	24, // 21: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
+	22, // 22: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
+	3,  // 23: edgechase.v1.Reply.presumed_outcome:type_name -> edgechase.v1.Outcome
+	13, // 24: edgechase.v1.Reply.admission:type_name -> edgechase.v1.AdmissionReport
+	25, // 25: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
+	3,  // 26: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
+	4,  // 27: edgechase.v1.StoreService.RunSteps:input_type -> edgechase.v1.RunStepsRequest
+	8,  // 28: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
+	10, // 29: edgechase.v1.StoreService.SendBulkCalls:input_type -> edgechase.v1.SendBulkCallsRequest
+	26, // 30: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
+	28, // 31: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
+	6,  // 32: edgechase.v1.StoreService.WatchHeartbeats:input_type -> edgechase.v1.WatchHeartbeatsRequest
+	5,  // 33: edgechase.v1.StoreService.RunSteps:output_type -> edgechase.v1.RunStepsResponse
+	12, // 34: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
+	11, // 35: edgechase.v1.StoreService.SendBulkCalls:output_type -> edgechase.v1.SendBulkCallsResponse
+	27, // 36: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
+	29, // 37: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
+	7,  // 38: edgechase.v1.StoreService.WatchHeartbeats:output_type -> edgechase.v1.WatchHeartbeatsResponse
+	33, // [33:39] is the sub-list for method output_type
+	27, // [27:33] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_edgechase_v1_store_proto_init() }
@@ -2498,14 +2734,14 @@ func file_edgechase_v1_store_proto_init() {
 	if File_edgechase_v1_store_proto != nil {
 		return
 	}
-	file_edgechase_v1_store_proto_msgTypes[12].OneofWrappers = []any{}
+	file_edgechase_v1_store_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgechase_v1_store_proto_rawDesc), len(file_edgechase_v1_store_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

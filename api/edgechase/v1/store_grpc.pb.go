@@ -19,6 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
+	StoreService_RunSteps_FullMethodName        = "/edgechase.v1.StoreService/RunSteps"
 	StoreService_Session_FullMethodName         = "/edgechase.v1.StoreService/Session"
 	StoreService_SendBulkCalls_FullMethodName   = "/edgechase.v1.StoreService/SendBulkCalls"
 	StoreService_GetOutcome_FullMethodName      = "/edgechase.v1.StoreService/GetOutcome"
@@ -32,6 +33,11 @@ const (
 //
 // StoreService runs strictly serializable transactions. Any node serves any key.
 type StoreServiceClient interface {
+	// RunSteps runs steps as one transaction, and retries it after a deadlock. It needs no client logic beyond this:
+	// after UNAVAILABLE, DEADLINE_EXCEEDED, RESOURCE_EXHAUSTED or ABORTED, send the same request again, to any node.
+	// The other errors are INVALID_ARGUMENT, PERMISSION_DENIED, ALREADY_EXISTS for an idempotency_key that was used
+	// with other steps, and CANCELLED if an operator has canceled the transaction.
+	RunSteps(ctx context.Context, in *RunStepsRequest, opts ...grpc.CallOption) (*RunStepsResponse, error)
 	// Session carries any number of concurrent transactions. When the stream ends,
 	// those that have not started to commit are rolled back.
 	Session(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SessionRequest, SessionResponse], error)
@@ -55,6 +61,16 @@ type storeServiceClient struct {
 
 func NewStoreServiceClient(cc grpc.ClientConnInterface) StoreServiceClient {
 	return &storeServiceClient{cc}
+}
+
+func (c *storeServiceClient) RunSteps(ctx context.Context, in *RunStepsRequest, opts ...grpc.CallOption) (*RunStepsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RunStepsResponse)
+	err := c.cc.Invoke(ctx, StoreService_RunSteps_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *storeServiceClient) Session(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SessionRequest, SessionResponse], error) {
@@ -128,6 +144,11 @@ type StoreService_WatchHeartbeatsClient = grpc.ServerStreamingClient[WatchHeartb
 //
 // StoreService runs strictly serializable transactions. Any node serves any key.
 type StoreServiceServer interface {
+	// RunSteps runs steps as one transaction, and retries it after a deadlock. It needs no client logic beyond this:
+	// after UNAVAILABLE, DEADLINE_EXCEEDED, RESOURCE_EXHAUSTED or ABORTED, send the same request again, to any node.
+	// The other errors are INVALID_ARGUMENT, PERMISSION_DENIED, ALREADY_EXISTS for an idempotency_key that was used
+	// with other steps, and CANCELLED if an operator has canceled the transaction.
+	RunSteps(context.Context, *RunStepsRequest) (*RunStepsResponse, error)
 	// Session carries any number of concurrent transactions. When the stream ends,
 	// those that have not started to commit are rolled back.
 	Session(grpc.BidiStreamingServer[SessionRequest, SessionResponse]) error
@@ -153,6 +174,9 @@ type StoreServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedStoreServiceServer struct{}
 
+func (UnimplementedStoreServiceServer) RunSteps(context.Context, *RunStepsRequest) (*RunStepsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RunSteps not implemented")
+}
 func (UnimplementedStoreServiceServer) Session(grpc.BidiStreamingServer[SessionRequest, SessionResponse]) error {
 	return status.Error(codes.Unimplemented, "method Session not implemented")
 }
@@ -187,6 +211,24 @@ func RegisterStoreServiceServer(s grpc.ServiceRegistrar, srv StoreServiceServer)
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&StoreService_ServiceDesc, srv)
+}
+
+func _StoreService_RunSteps_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RunStepsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServiceServer).RunSteps(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreService_RunSteps_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServiceServer).RunSteps(ctx, req.(*RunStepsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _StoreService_Session_Handler(srv interface{}, stream grpc.ServerStream) error {
@@ -257,6 +299,10 @@ var StoreService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "edgechase.v1.StoreService",
 	HandlerType: (*StoreServiceServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "RunSteps",
+			Handler:    _StoreService_RunSteps_Handler,
+		},
 		{
 			MethodName: "GetOutcome",
 			Handler:    _StoreService_GetOutcome_Handler,

@@ -56,6 +56,14 @@ func (w *Write) Code(c *codec.Codec) {
 // MaxResumeStateBytes bounds the list of a transaction's grants. A transaction with more does not survive a failure.
 const MaxResumeStateBytes = 1 << 20
 
+// CheckRestoredRow is CheckRow that also accepts a request record.
+func CheckRestoredRow(key, value []byte) error {
+	if idempotencyKey, isRecord := ParseRequestRecordKey(key); isRecord {
+		key = idempotencyKey
+	}
+	return CheckRow(key, value)
+}
+
 // CheckRow returns an error if key or value is outside the limits on client input.
 func CheckRow(key, value []byte) error {
 	if len(key) == 0 || len(key) > MaxKeyBytes {

@@ -8,7 +8,11 @@ import (
 
 // FindShard returns the shard of key. If key starts with "{tag}", only the tag
 // counts: a decimal tag n selects shard n mod shardCount, and any other tag is hashed.
+// A request record has the shard of its idempotency key.
 func FindShard(key string, shardCount int) ShardID {
+	if len(key) > requestRecordPrefixBytes {
+		key = key[requestRecordPrefixBytes:]
+	}
 	if strings.HasPrefix(key, "{") {
 		if tag, _, closed := strings.Cut(key[1:], "}"); closed {
 			if shard, isDecimal := reduceDecimal(tag, shardCount); isDecimal {

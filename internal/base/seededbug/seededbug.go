@@ -67,6 +67,11 @@ const (
 	HoldWithoutRecall    Bug = "hold-without-recall"    // P5: a snapshot is told that a call waits although its primary may have staged it
 	CancelDelegatedCall  Bug = "cancel-delegated-call"  // P9: a cancel aborts a call that its primary has staged
 
+	IgnoreRequestRecord Bug = "ignore-request-record" // P5: a repeated idempotent call runs again
+	UnrecordedFailure   Bug = "unrecorded-failure"    // P5: an idempotent call whose condition has failed can succeed when it is repeated
+	StageEmptyRecord    Bug = "stage-empty-record"    // P5: a delegated add stages a request record without its result
+	EarlyRecordExpiry   Bug = "early-record-expiry"   // P5: a request record is deleted within its retention
+
 	LoadCanceledRestore Bug = "load-canceled-restore" // restore atomicity: a late request overrules the decision to cancel
 
 	UnconsumedToken Bug = "unconsumed-token"   // P5: a restart token is valid for every later start

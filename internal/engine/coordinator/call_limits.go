@@ -30,7 +30,7 @@ func checkWrites(writes []*pb.Write) (writeBytes int, end ending) {
 		return 0, makeInvalid("commit has %d writes; the limit is %d", len(writes), model.MaxTxnLocks)
 	}
 	for index, write := range writes {
-		if end := checkKey("writes", index, write.GetKey()); end.outcome != model.OutcomeOpen {
+		if end := checkKey("writes", index, write.GetKey()); end.outcome != model.OutcomeOpen && !model.IsRequestRecordKey(write.GetKey()) { // No client can lock one.
 			return 0, end
 		}
 		if size := len(write.GetValue()); size > model.MaxValueBytes {

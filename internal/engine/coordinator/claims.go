@@ -28,7 +28,8 @@ func (d *claimDriver) reclaimLocks(txn *transaction, isSelected func(model.Shard
 			d.sendClaim(txn, held.shard, &wire.Claim{
 				MayBeVictim:  txn.lifecycle.hasLockCall() && txn.call.shard == held.shard,
 				IsCommitting: held.isCommitSent, MayHaveCommitted: held.isCommitSent && held.shard == txn.commit.primary,
-				MayHaveVoted: held.isCommitSent && txn.commit.primary == noPrimary, MayRepeatSteps: held.hasClaimableRead,
+				MayHaveVoted:   held.isCommitSent && (txn.commit.primary == noPrimary || txn.pipeline.hasFailedStep()),
+				MayRepeatSteps: held.hasClaimableRead,
 			})
 		}
 	}

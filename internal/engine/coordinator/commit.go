@@ -117,7 +117,7 @@ func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 	case txn.hasAwaitedParticipant():
 	case txn.lifecycle.isPreparingAhead():
 		d.onPreparedAhead(txn)
-	case txn.pipeline.hasFailedStep():
+	case txn.pipeline.hasFailedStep() && !txn.commit.hasPrimary(): // An idempotent call commits its failure.
 		if txn.owner.Generation == 0 { // Otherwise any shard may have the prepare of an earlier owner.
 			txn.held.keepPreparedAhead()
 		}

@@ -48,7 +48,7 @@ func (d *lockDriver) delegateLastAdd(txn *transaction) *wire.Delegation {
 	}
 	l, p := &txn.call, txn.pipeline.program
 	delegated := p.convertLastAdd()
-	if p.runSteps(l.values[:l.grantedCount]); delegated == nil || p.failure != "" || p.countResultBytes() > model.MaxReadBytes/2 {
+	if p.runSteps(l.values[:l.grantedCount]); delegated == nil || p.failure != "" || p.countResultBytes() > model.MaxReadBytes/2 || !mayDelegateRecord(txn) {
 		return nil
 	}
 	writes := d.pipelines.collectWrites(p, int(l.grantedCount))

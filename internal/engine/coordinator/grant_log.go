@@ -158,7 +158,7 @@ func (l *grantLog) visitRecords(visit func(loggedGrant), visitReplyEnd func(endO
 			}
 			rest = rest[size:]
 		}
-		if grant.mode < model.Shared || grant.mode > model.Increment || keyBytes > uint64(min(len(rest), model.MaxKeyBytes)) {
+		if grant.mode < model.Shared || grant.mode > model.Increment || keyBytes > uint64(min(len(rest), model.MaxStoredKeyBytes)) {
 			return false
 		}
 		grant.key, rest = rest[:keyBytes], rest[keyBytes:]

@@ -32,7 +32,7 @@ type pipelineDriver struct {
 }
 
 func (d *pipelineDriver) startCall(txn *transaction, call *pb.Call) ending {
-	if end := cmp.Or(checkSteps(call.GetSteps()), checkPrimaryKey(call)); end.outcome != model.OutcomeOpen {
+	if end := cmp.Or(txn.client.session.checkSteps(call.GetSteps()), checkPrimaryKey(call)); end.outcome != model.OutcomeOpen {
 		return end
 	}
 	txn.pipeline.start(&d.txns.programs, call)
@@ -82,6 +82,9 @@ func (d *pipelineDriver) markHeldKeys(txn *transaction) (heldCount int) {
 // the number of all keys if no other shard has a write to prepare.
 func (d *pipelineDriver) countKeysBeforePrepare(txn *transaction) int32 {
 	p, keys := txn.pipeline.program, txn.call.keys
+	if p.isIdempotent() { // It stops after its record, and prepares nothing.
+		return 1
+	}
 	hasOtherWrite := slices.ContainsFunc(p.call.GetWrites(),
 		func(write *pb.Write) bool { return d.locks.routes.findShard(write.GetKey()) != txn.commit.primary })
 	for index, step := range p.call.GetSteps() {
@@ -104,6 +107,8 @@ func (d *pipelineDriver) continueCall(txn *transaction, values []model.Value) {
 	hasSkipped := p.runSteps(values[:grantedCount])
 	var end ending
 	switch {
+	case p.isIdempotent():
+		end = d.continueIdempotentCall(txn, hasSkipped)
 	case hasSkipped && p.failure != "": // An earlier step may fail too.
 		d.lockRemainingKeys(txn)
 	case hasSkipped:

@@ -14,12 +14,13 @@ import (
 type Session struct {
 	Input
 	// Bulk is a second Input, for calls with large values.
-	Bulk        Input
-	coordinator *Coordinator
-	send        func(*pb.Reply)
-	txns        flatmap.Map[uint64, *transaction] // by handle
-	isClosed    bool
-	isReadOnly  bool
+	Bulk                 Input
+	coordinator          *Coordinator
+	send                 func(*pb.Reply)
+	txns                 flatmap.Map[uint64, *transaction] // by handle
+	isClosed             bool
+	isReadOnly           bool
+	allowsRequestRecords bool
 	// refusesNewTxns does not apply to resumes.
 	refusesNewTxns bool
 	reads          deferredReads

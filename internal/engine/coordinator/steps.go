@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/requestrecord"
 )
 
 // maxScannedSteps is the step count up to which a linear search finds the steps of one row.
@@ -51,7 +52,7 @@ type stepRow struct {
 }
 
 func isWriteStep(kind pb.StepKind) bool {
-	return kind == pb.StepKind_STEP_KIND_PUT || kind == pb.StepKind_STEP_KIND_DELETE || isAddition(kind)
+	return kind == pb.StepKind_STEP_KIND_PUT || kind == pb.StepKind_STEP_KIND_DELETE || isAddition(kind) || kind == requestrecord.StepKind
 }
 
 func isAddition(kind pb.StepKind) bool {
@@ -189,7 +190,7 @@ func (p *stepProgram) runSteps(storedValues []model.Value) (hasSkipped bool) {
 		cause := p.runStep(step, row)
 		p.results = append(p.results, row.value)
 		if cause != "" {
-			p.failure = fmt.Sprintf("steps[%d]: key %q %s", index, row.key, cause)
+			p.failure = fmt.Sprintf("steps[%d]: key %q %s", p.getCallerIndex(index), model.DescribeKey(string(row.key)), cause)
 			break
 		}
 		if omitsValue(step.GetKind()) {
@@ -217,6 +218,8 @@ func (p *stepProgram) runStep(step *pb.Step, row *stepRow) (cause string) {
 		if row.value.Exists {
 			return "exists"
 		}
+	case requestrecord.StepKind:
+		return claimRecord(row)
 	case pb.StepKind_STEP_KIND_ADD:
 		return p.addDelta(step, row)
 	case pb.StepKind_STEP_KIND_INCREMENT:

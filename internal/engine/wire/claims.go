@@ -51,7 +51,7 @@ type Claim struct {
 	CallTime model.Timestamp
 	// IsCommitting means that the previous epoch may have released Grants for a commit request.
 	IsCommitting bool
-	// MayHaveVoted means that this commit writes nothing. The previous epoch may then have given the amounts of its increments to others.
+	// MayHaveVoted means that this commit writes nothing, or only a request record. The previous epoch may then have given the amounts of its increments to others.
 	MayHaveVoted bool
 	// MayHaveCommitted means that this shard is the primary, and may have received the commit request.
 	MayHaveCommitted bool

@@ -19,7 +19,7 @@ var deterministicPackages = []string{
 	"./internal/engine/loop", "./internal/base/model", "./internal/engine/replication", "./internal/engine/liveness", "./internal/engine/routing", "./internal/engine/shard",
 	"./internal/engine/health", "./internal/engine/balancer", "./internal/engine/shard/stored", "./internal/storage", "./internal/storage/diskshare",
 	"./internal/base/begincredit", "./internal/base/timers", "./internal/engine/wire", "./internal/engine/replication/raftnode",
-	"./internal/engine/replication/retention",
+	"./internal/engine/replication/retention", "./internal/engine/requestrecord", "./internal/engine/unary",
 }
 
 // deterministicReferences match the other imported names that deterministicPackages may use.
@@ -27,7 +27,7 @@ var deterministicReferences = []string{
 	`(bytes|cmp|container/\w+|encoding/\w+|errors|iter|maps|math|math/bits|reflect|slices|strconv|strings|unicode(/utf8)?|unsafe)\.\w+`,
 	`fmt\.(Append|Errorf|Sprint|Sscan)\w*`,
 	`time\.(Duration|(Nano|Micro|Milli)second|Second|Minute|Hour)`,
-	`math/rand/v2\.Rand`, `log/slog\.Logger`, `log\.New`, `io\.Discard`, `golang.org/x/text/cases\.Fold`,
+	`math/rand/v2\.Rand`, `log/slog\.Logger`, `log\.New`, `crypto/sha256\.New`, `io\.Discard`, `golang.org/x/text/cases\.Fold`,
 	`(go.etcd.io/raft|github.com/cespare/xxhash|./api)/.+`,
 	`./internal/base/(bufferpool|seededbug|prefetch)\.\w+`, `./internal/storage/compression\.\w+`,
 	`./internal/base/flatmap\.(Txn)?Map`, // Like that of a built-in map, its order is random.

@@ -108,9 +108,9 @@ func writeShard(ctx context.Context, snapshot *client.Snapshot, shard int, direc
 		return Totals{}, err
 	}
 	defer writer.file.Close()
-	for row, err := range snapshot.ScanShard(ctx, "", shard) {
+	for row, err := range snapshot.ScanShardForBackup(ctx, shard) {
 		if err == nil {
-			err = cmp.Or(writer.writeRow([]byte(row.Key), row.Value), progress.reportRow(ctx, writer.RowCount))
+			err = cmp.Or(writer.writeRow([]byte(row.Key), row.Value), progress.reportCounted(ctx, writer.Totals))
 		}
 		if err != nil {
 			return Totals{}, err
@@ -129,7 +129,7 @@ func Restore(ctx context.Context, store *client.Client, directory string, progre
 	files := &rowFiles{directory: directory, expected: content.Files, progress: progress}
 	progress.startStep(fmt.Sprintf("checking %d rows", content.Totals.RowCount))
 	if err := runForEachFile(ctx, len(files.expected), func(ctx context.Context, index int) error {
-		return files.readFile(ctx, index, model.CheckRow)
+		return files.readFile(ctx, index, model.CheckRestoredRow)
 	}); err != nil {
 		return Totals{}, cmp.Or(context.Cause(ctx), error(InputError{err}))
 	}
@@ -139,7 +139,7 @@ func Restore(ctx context.Context, store *client.Client, directory string, progre
 func loadRowFiles(ctx context.Context, store *client.Client, files *rowFiles) (Totals, error) {
 	totals := sumTotals(files.expected)
 	files.progress.startStep(fmt.Sprintf("loading %d rows", totals.RowCount))
-	err := store.Restore(ctx, uint64(totals.Checksum), func(addRow func(key, value []byte) error) error {
+	err := store.Restore(ctx, uint64(totals.Checksum+totals.RequestRecordChecksum), func(addRow func(key, value []byte) error) error {
 		return runForEachFile(ctx, len(files.expected), func(ctx context.Context, index int) error { return files.readFile(ctx, index, addRow) })
 	})
 	if err != nil && !errors.Is(err, client.ErrClusterInUse) {

@@ -49,5 +49,13 @@ func (p *Progress) reportRow(ctx context.Context, rowNumber int64) error {
 	return context.Cause(ctx)
 }
 
+// reportCounted follows each row or request record of a file. Its records follow its rows.
+func (p *Progress) reportCounted(ctx context.Context, counted Totals) error {
+	if counted.RequestRecordCount > 0 {
+		return context.Cause(ctx)
+	}
+	return p.reportRow(ctx, counted.RowCount)
+}
+
 // finishFile adds the rows that reportRow has not counted, of a file with rowCount rows.
 func (p *Progress) finishFile(rowCount int64) { p.rowCount.Add(rowCount % progressBatchRows) }

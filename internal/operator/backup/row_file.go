@@ -87,7 +87,7 @@ func (f *rowFiles) readFile(ctx context.Context, index int, visit func(key, valu
 		}
 		for key, value := range batch.ListRows {
 			actual.countRow(key, value)
-			if err := cmp.Or(visit(key, value), f.progress.reportRow(ctx, actual.RowCount)); err != nil {
+			if err := cmp.Or(visit(key, value), f.progress.reportCounted(ctx, actual.Totals)); err != nil {
 				return err
 			}
 		}

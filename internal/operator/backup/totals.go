@@ -30,15 +30,24 @@ func (c *Checksum) UnmarshalText(text []byte) error {
 type Totals struct {
 	RowCount int64    `json:"row_count"`
 	Checksum Checksum `json:"checksum"`
+	// Only a backup has request records. They count apart, so that its rows have the totals of an export.
+	RequestRecordCount    int64    `json:"request_record_count,omitempty"`
+	RequestRecordChecksum Checksum `json:"request_record_checksum,omitempty"`
 }
 
 func (t Totals) String() string {
-	return fmt.Sprintf("%d rows with checksum %016x", t.RowCount, uint64(t.Checksum))
+	text := fmt.Sprintf("%d rows with checksum %016x", t.RowCount, uint64(t.Checksum))
+	if t.RequestRecordCount > 0 {
+		text += fmt.Sprintf(", and %d request records with checksum %016x", t.RequestRecordCount, uint64(t.RequestRecordChecksum))
+	}
+	return text
 }
 
 func (t *Totals) add(other Totals) {
 	t.RowCount += other.RowCount
 	t.Checksum += other.Checksum
+	t.RequestRecordCount += other.RequestRecordCount
+	t.RequestRecordChecksum += other.RequestRecordChecksum
 }
 
 // rowCounter computes the Totals of rows.
@@ -49,7 +58,11 @@ type rowCounter struct {
 
 func (c *rowCounter) countRow(key, value []byte) {
 	c.encoded = c.encoded[:0].AppendRow(key, value)
-	c.add(Totals{RowCount: 1, Checksum: Checksum(xxhash.Sum64(c.encoded))})
+	if checksum := Checksum(xxhash.Sum64(c.encoded)); model.IsRequestRecordKey(key) {
+		c.add(Totals{RequestRecordCount: 1, RequestRecordChecksum: checksum})
+	} else {
+		c.add(Totals{RowCount: 1, Checksum: checksum})
+	}
 }
 
 // InputError refuses a file or a directory before the cluster is changed.

@@ -57,7 +57,7 @@ func (s *restoreService) checkRequest(request *pb.RestoreShardRequest) error {
 		return errors.New("rows ends within a row")
 	}
 	for key, value := range model.RowList(request.Rows).ListRows {
-		if err := model.CheckRow(key, value); err != nil {
+		if err := model.CheckRestoredRow(key, value); err != nil {
 			return err
 		}
 		if shard := model.FindShard(string(key), s.options.ShardCount); shard != model.ShardID(request.Shard) {

@@ -147,7 +147,10 @@ func getPageLimit(requested uint32) int {
 // ScanRows reads one page of rows.
 func (s *snapshotService) ScanRows(ctx context.Context, request *pb.ScanRowsRequest) (*pb.ScanRowsResponse, error) {
 	token, err := parseSnapshotToken(request.Snapshot)
-	if err := cmp.Or(err, token.checkScope("prefix", request.Prefix), checkKeySize("start_after", request.StartAfter)); err != nil {
+	if !request.IncludeRequestRecords || !model.IsRequestRecordKey(request.StartAfter) {
+		err = cmp.Or(err, checkKeySize("start_after", request.StartAfter))
+	}
+	if err := cmp.Or(err, token.checkScope("prefix", request.Prefix)); err != nil {
 		return nil, err
 	}
 	read := wire.SnapshotRead{
@@ -156,6 +159,9 @@ func (s *snapshotService) ScanRows(ctx context.Context, request *pb.ScanRowsRequ
 		MaxBytes:     getPageLimit(request.MaxBytes),
 		MaxPageBytes: int(request.MaxPackedBytes),
 	}
+	if request.IncludeRequestRecords {
+		read.EndBefore = []byte(model.EndOfStoredKeys)
+	}
 	switch shards := model.ListPrefixShards(string(request.Prefix), s.options.ShardCount); {
 	case request.Shard != nil && !slices.Contains(shards, model.ShardID(*request.Shard)):
 		return nil, status.Errorf(codes.InvalidArgument, "shard is %d, expected %d to %d", *request.Shard, shards[0], shards[len(shards)-1])
@@ -163,6 +169,8 @@ func (s *snapshotService) ScanRows(ctx context.Context, request *pb.ScanRowsRequ
 		return nil, status.Error(codes.InvalidArgument, "packed is set, but shard is not")
 	case request.MaxPackedBytes > 0 && !request.Packed:
 		return nil, status.Error(codes.InvalidArgument, "max_packed_bytes is set, but packed is not")
+	case request.IncludeRequestRecords && (!request.Packed || len(request.Prefix) > 0):
+		return nil, status.Error(codes.InvalidArgument, "include_request_records needs packed, and an empty prefix")
 	case request.Shard != nil:
 		return s.scanShard(ctx, model.ShardID(*request.Shard), read, request.Packed)
 	case len(shards) == 1:

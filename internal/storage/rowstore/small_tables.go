@@ -37,7 +37,7 @@ func (s *Store) runTableMerges(ctx context.Context) error {
 }
 
 // listSmallTableSpans returns a range for each merge of tables, which are those of one level in key order.
-// Both of its bounds are longer than model.MaxKeyBytes, so neither is the key of a row.
+// Both of its bounds end with more zeros than the key of a row or a request record can have.
 func listSmallTableSpans(tables []pebble.SSTableInfo) (spans []pebble.KeyRange) {
 	padKey := func(key []byte) []byte { return slices.Concat(key, make([]byte, model.MaxKeyBytes+1)) }
 	firstIndex := 0
