@@ -81,8 +81,8 @@ func encodeEntry(buffer, key []byte, value model.Value) []byte {
 	return buffer
 }
 
-// parseEntry returns the entry at the start of data, and its size with padding.
-func parseEntry(data []byte) (key []byte, value model.Value, size int) {
+// parseUnpaddedEntry returns the entry at the start of data. It reads only the two lengths.
+func parseUnpaddedEntry(data []byte) (key []byte, value model.Value, size int) {
 	keyField, keyFieldBytes := binary.Uvarint(data)
 	valueField, valueFieldBytes := binary.Uvarint(data[keyFieldBytes:])
 	keyEnd := keyFieldBytes + valueFieldBytes + int(keyField) - 1
@@ -91,6 +91,12 @@ func parseEntry(data []byte) (key []byte, value model.Value, size int) {
 		size += int(valueField) - 1
 		value = model.Value{Data: data[keyEnd:size:size], Exists: true}
 	}
+	return key, value, size
+}
+
+// parseEntry returns the entry at the start of data, and its size with padding.
+func parseEntry(data []byte) (key []byte, value model.Value, size int) {
+	key, value, size = parseUnpaddedEntry(data)
 	for size < len(data) && data[size] == 0 {
 		size++
 	}
@@ -150,7 +156,7 @@ func (a *arena) getData(entry address) []byte {
 }
 
 func (a *arena) getEntry(entry address) ([]byte, model.Value) {
-	key, value, _ := parseEntry(a.getData(entry))
+	key, value, _ := parseUnpaddedEntry(a.getData(entry))
 	return key, value
 }
 
@@ -173,6 +179,26 @@ func (a *arena) listKeys(first address) iter.Seq2[address, []byte] {
 					return
 				}
 				offset += size
+			}
+		}
+	}
+}
+
+// visitEntries passes visit all entries of an arena without padding, in no particular order.
+// An entry's address depends on its predecessor, so it takes the pages in turns, and their cache misses overlap.
+func (a *arena) visitEntries(visit func(entry address, key []byte, value model.Value)) {
+	const pagesPerGroup = 16
+	for firstIndex := 0; firstIndex < len(a.pages); firstIndex += pagesPerGroup {
+		var offsets [pagesPerGroup]int
+		for hasMore := true; hasMore; {
+			hasMore = false
+			for index, page := range a.pages[firstIndex:min(firstIndex+pagesPerGroup, len(a.pages))] {
+				if offset := offsets[index]; offset < len(page) {
+					key, value, size := parseUnpaddedEntry(page[offset:])
+					offsets[index], hasMore = offset+size, true
+					prefetchHeader(page[offset+size:])
+					visit(a.makeAddress(firstIndex+index, offset), key, value)
+				}
 			}
 		}
 	}

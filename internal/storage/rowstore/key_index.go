@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
@@ -86,13 +87,13 @@ func (i *keyIndex) addCheckpoint(update indexUpdate) {
 
 // applyTo adds the pointers last. They are the final versions of their rows, whereas the layer also has earlier ones.
 func (u indexUpdate) applyTo(findKeySet func(key []byte) *keySet) {
-	for entry, key := range u.rows.listKeys(0) {
-		if _, value := u.rows.getEntry(entry); len(value.Data) < valuefile.MinValueBytes {
+	u.rows.visitEntries(func(_ address, key []byte, value model.Value) {
+		if len(value.Data) < valuefile.MinValueBytes {
 			if keys := findKeySet(key); keys != nil {
 				keys.addUnlocated(hashKey(key), value.Exists)
 			}
 		}
-	}
+	})
 	for entry, key := range u.pointers.listKeys(0) {
 		_, stored := u.pointers.getEntry(entry)
 		pointer, _ := valuefile.ParsePointer(stored.Data)

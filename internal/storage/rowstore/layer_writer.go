@@ -54,11 +54,11 @@ func (w *layerWriter) writeExtendedLayer(source *layer, rows, records sink) erro
 
 func (w *layerWriter) writeEntries(output sink, space byte, entries *arena, deletions []deletion) (err error) {
 	items := make([]sortItem, 0, entries.entryCount)
-	for entry, key := range entries.listKeys(0) {
+	entries.visitEntries(func(entry address, key []byte, _ model.Value) {
 		if w.bounds == nil || w.isInBounds(space, key) {
 			items = append(items, sortItem{entry: entry})
 		}
-	}
+	})
 	items = removeDeleted(entries, entries.sortEntries(items), deletions)
 	reportInterval := max(len(items)*backlogStepBytes/max(entries.usedBytes, 1), 1)
 	for index, item := range items {

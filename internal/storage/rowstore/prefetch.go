@@ -40,9 +40,11 @@ func (t *table) prefetchRow(hash uint64) {
 	}
 }
 
-func (a *arena) prefetchEntry(entry address) {
+func (a *arena) prefetchEntry(entry address) { prefetchHeader(a.getData(entry)) }
+
+// prefetchHeader loads the lengths and a typical key of the entry at the start of data.
+func prefetchHeader(data []byte) {
 	const typicalEntryBytes = 48
-	data := a.getData(entry)
 	prefetch.LoadSlice(data[:min(len(data), typicalEntryBytes)])
 }
 

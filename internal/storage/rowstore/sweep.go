@@ -41,6 +41,8 @@ type sweep struct {
 	inlineRatio float64
 	// prepaidRows is the part of the next checkpoints' work that the last step has done. It is not stored.
 	prepaidRows int
+	// visitedRows counts the pointers that the steps have passed, and pausedRows the due rows that checkpoints skip before the first step. Neither is stored.
+	visitedRows, pausedRows int
 }
 
 // finish returns the files that are still needed, and the next sweep. It compares sizes on disk.
@@ -72,6 +74,9 @@ func (s sweep) finish(files []valuefile.Info, toleratedBytes int64, reader *valu
 	})
 	pendingBytes := 2 * float64(sumLengths(files)-s.startBytes)
 	excessBytes := float64(sumLengths(retained)-toleratedBytes) - maxSpaceRatio*liveDiskBytes + max(pendingBytes-liveDiskBytes/pendingGarbageDivisor, 0)
+	// Even if all writes of the pause are deletions, they cannot bring the files to maxSpaceRatio.
+	pausedShare := min(max(-excessBytes/max(maxSpaceRatio*liveDiskBytes, 1), 0), 1.0/maxSpaceRatio)
+	next.pausedRows = int(pausedShare * float64(sweptRowsPerRow*s.visitedRows))
 	// Relocating a file that is mostly live would cost more than the bytes that it frees.
 	for ; excessBytes > 0 && len(measured) > 0 && liveFractions[measured[0].Number] <= 1.0/maxSpaceRatio; measured = measured[1:] {
 		next.victims[measured[0].Number] = true

@@ -81,6 +81,9 @@ func (v *shardValues) newCollector(rows *stagedFile, written *layer, canRead boo
 		return c
 	}
 	c.sweep = v.sweep
+	if c.sweep.pausedRows = max(c.sweep.pausedRows-store.computeDueRows(written), 0); c.sweep.pausedRows > 0 {
+		return c
+	}
 	if c.sweep.usages = maps.Clone(v.sweep.usages); len(c.sweep.usages) == 0 {
 		c.startSweep()
 	}
@@ -100,10 +103,15 @@ func (v *shardValues) newCollector(rows *stagedFile, written *layer, canRead boo
 	return c
 }
 
+// computeDueRows returns the number of stored rows that the checkpoint of written must visit.
+func (s *Store) computeDueRows(written *layer) int {
+	return s.minSweptRows + sweptRowsPerRow*written.rows.entryCount + written.rows.usedBytes/writtenBytesPerSwept
+}
+
 // planScan opens c.stored and sets its limits, unless an earlier step has done this checkpoint's work.
 func (c *valueCollector) planScan(written *layer) {
 	store, shard := c.appender.store, c.appender.shard
-	dueRows := store.minSweptRows + sweptRowsPerRow*written.rows.entryCount + written.rows.usedBytes/writtenBytesPerSwept
+	dueRows := store.computeDueRows(written)
 	if c.sweep.prepaidRows > 0 {
 		c.sweep.prepaidRows -= dueRows
 		return
@@ -194,7 +202,7 @@ func (c *valueCollector) visitStoredRow() error {
 		}
 		return nil
 	}
-	if !c.sweep.victims[pointer.FileNumber] {
+	if c.sweep.visitedRows++; !c.sweep.victims[pointer.FileNumber] {
 		c.countLiveValue(c.stored.getKey(), pointer)
 		return nil
 	}

@@ -173,6 +173,27 @@ func TestStepsThatDoTheWorkOfSeveralCheckpointsKeepSpaceBounded(t *testing.T) {
 	rows.requireRows(rows.replica.OpenRowView(), rows.expected)
 }
 
+func TestSweepPausesOnlyWhileTheFilesAreFarBelowTheirLimit(t *testing.T) {
+	t.Parallel()
+	const rowCount, checkpointRowCount = 2000, 10
+	rows := openLargeRows(t, vfs.NewMem())
+	rows.shared.minSweptRows = 3
+	countPauses := func(selectRow func(index int) int) (pausedCount int) {
+		for index := range rowCount {
+			if rows.writeRow(selectRow(index)); index%checkpointRowCount == 0 {
+				rows.commitRows()
+				pausedCount += min(rows.shared.getShardValues(0).sweep.pausedRows, 1)
+			}
+		}
+		return pausedCount
+	}
+	require.Greater(t, countPauses(func(index int) int { return index }), rowCount/checkpointRowCount/2)
+	selectRandomRow := func(int) int { return rows.random.IntN(rowCount) }
+	countPauses(selectRandomRow)
+	require.Less(t, countPauses(selectRandomRow), rowCount/checkpointRowCount/8)
+	require.Less(t, float64(rows.shared.values.sumDiskBytes())/(rowCount*largeValueBytes), 1.25*maxSpaceRatio)
+}
+
 func TestDeletionsAndSmallValuesReleaseFiles(t *testing.T) {
 	t.Parallel()
 	rows := openLargeRows(t, vfs.Default)

@@ -11,7 +11,7 @@ import (
 )
 
 // writeBytes is the amount of blocks that share a system call.
-const writeBytes = 32 << 10
+const writeBytes = 128 << 10
 
 // Writer appends to one file.
 type Writer struct {
