@@ -98,7 +98,7 @@ func (f *scheduledFile) writePieces(data []byte, write func(piece []byte, start 
 func (f *scheduledFile) writeBackPiece() {
 	var err error
 	if f.isBackground {
-		err = f.scheduler.RunPiece(f.canceled, f.class, func() (int, error) { return f.dirtyBytes, writeBackFile(f.File) })
+		err = f.scheduler.runInSharedPiece(f.canceled, f.class, f.dirtyBytes, func() error { return writeBackFile(f.File) })
 	} else {
 		f.scheduler.chargeOther(f.dirtyBytes, 0)
 		err = writeBackFile(f.File)

@@ -27,6 +27,8 @@ type Scheduler struct {
 	mutex  sync.Mutex
 	policy diskshare.Policy
 	stats  SchedulerStats
+	// waitingPieces has the last piece of each class that has not started, or nil.
+	waitingPieces [diskshare.ClassCount]*sharedPiece
 	// reportedReadBytes is the part of reads that policy knows. A small read does not take mutex.
 	reportedReadBytes uint64
 }

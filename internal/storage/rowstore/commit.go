@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,8 +19,8 @@ import (
 
 const (
 	maxCommitsPerIngestion = 32
-	// maxParallelStagings overlaps the file syncs of a backlog on a slow disk.
-	maxParallelStagings = 4
+	// maxParallelEncodings bounds the cores that checkpoints take. The syncs of their files all overlap.
+	maxParallelEncodings = 4
 	// stagingRetryDelay follows a read error in a staged file.
 	stagingRetryDelay = 250 * time.Millisecond
 )
@@ -178,9 +179,14 @@ func (s *Store) removeStagedFiles(paths []string) error {
 // stored table, which may be damaged, only to place a new one that lies strictly inside it.
 func (s *Store) ingestCheckpoints(group []*commit, isExtended bool) error {
 	var stagings errgroup.Group
-	stagings.SetLimit(maxParallelStagings)
+	encodingSlots := make(chan struct{}, maxParallelEncodings)
 	for _, member := range group {
-		stagings.Go(func() error { return s.stageCheckpoint(member, isExtended) })
+		encodingSlots <- struct{}{}
+		stagings.Go(func() error {
+			endEncoding := sync.OnceFunc(func() { <-encodingSlots })
+			defer endEncoding()
+			return s.stageCheckpoint(member, isExtended, endEncoding)
+		})
 	}
 	if err := stagings.Wait(); err != nil {
 		return err
@@ -194,7 +200,7 @@ func (s *Store) ingestCheckpoints(group []*commit, isExtended bool) error {
 
 // stageCheckpoint writes rows and records to separate files. One file would overlap
 // the shard's old records, and every compaction of the rows would rewrite them.
-func (s *Store) stageCheckpoint(staged *commit, isExtended bool) error {
+func (s *Store) stageCheckpoint(staged *commit, isExtended bool, endEncoding func()) error {
 	rows, err := s.createStagedFile(checkpointCategory)
 	if err != nil {
 		return err
@@ -212,6 +218,7 @@ func (s *Store) stageCheckpoint(staged *commit, isExtended bool) error {
 	} else {
 		err = writer.writeLayer(staged.layer, collector, records)
 	}
+	endEncoding()
 	valueFiles, valueError := collector.finish()
 	staged.valueFiles, staged.sweep, staged.pointers = valueFiles, collector.sweep, collector.pointers
 	err = errors.Join(err, valueError, rows.writer.Close(), staged.finishFile(records))
