@@ -212,6 +212,7 @@ func (a *admitter) handleMark(mark *wire.Mark) {
 func (a *admitter) handleWaiterNotice(from model.NodeID, notice *wire.WaiterNotice) {
 	if txn := a.txns.find(notice.Txn); txn != nil {
 		txn.ticket.ReportWaiter(from, notice.Key)
+		txn.held.awaitedKey = notice.Key
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 // heldLocks has the locks that a transaction was granted, by shard.
@@ -15,6 +16,10 @@ type heldLocks struct {
 	grants             grantLog
 	// hasDependency is pb.Reply.Provisional.
 	hasDependency bool
+	// hasQueue means that others remained in the queue of a granted row.
+	hasQueue bool
+	// awaitedKey is that of the last wire.WaiterNotice, or 0.
+	awaitedKey wire.KeyHash
 }
 
 // participant is a shard where the transaction holds locks.
@@ -32,7 +37,7 @@ type participant struct {
 	queuedLeader model.NodeID
 	hasWrites    bool
 	isCommitSent bool
-	// isContended means that a grant came from a queue, or with a value that was not yet durable.
+	// isContended means that a reply has named one of the shard's rows as the contended key.
 	isContended bool
 	// isPreparedAhead means that a pipelined call has sent the shard its writes before the last lock.
 	isPreparedAhead bool
@@ -87,8 +92,26 @@ func (h *heldLocks) addGrant(call *lockCall, pipeline *pipelinedCall, grant shar
 	if isContended = grant.hasQueue || grant.dependency > 0 && !h.hasDependency; isContended {
 		h.findParticipant(keys[0].shard).isContended = true
 	}
-	h.hasDependency = h.hasDependency || grant.dependency > 0
+	h.hasDependency, h.hasQueue = h.hasDependency || grant.dependency > 0, h.hasQueue || grant.hasQueue
 	return isContended
+}
+
+// selectContendedKey returns pb.Reply.ContendedKey for a lock call. A row that another transaction waits for
+// takes precedence over one with a provisional value, so a chain of waits passes on at each member's primary.
+func (t *transaction) selectContendedKey(routes shardRoutes) []byte {
+	h, key := &t.held, t.call.getKey(t.call.contendedKey)
+	if h.awaitedKey == 0 || h.hasQueue || t.requests.lockCount > maxStagedLocks {
+		return key
+	}
+	h.grants.visitGrants(func(grant loggedGrant) {
+		if grant.mode != model.Exclusive || wire.HashKey(grant.key) != h.awaitedKey {
+			return
+		}
+		if held := h.findParticipant(routes.findShard(grant.key)); held != nil {
+			key, held.isContended = grant.key, true
+		}
+	})
+	return key
 }
 
 // restoreGrants adds the grants in a client's resumeState. isComplete is the result of grantLog.restoreState.

@@ -40,7 +40,7 @@ func (s *Session) sendRows(txn *transaction, values []model.Value) {
 	if txn.client.isResumable {
 		reply.ResumeState = txn.held.grants.takeUnsent(txn.id, txn.owner.Generation, lockPoint, s.coordinator.Context.ClusterHistory)
 	}
-	reply.ContendedKey, reply.Provisional = txn.call.getKey(txn.call.contendedKey), txn.held.hasDependency
+	reply.ContendedKey, reply.Provisional = txn.selectContendedKey(s.coordinator.routes), txn.held.hasDependency
 	s.sendWithRows(txn, reply, values, lockPoint)
 }
 

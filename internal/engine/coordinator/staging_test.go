@@ -63,3 +63,22 @@ func TestReaderOfAnotherShardsStagedValueIsNotStaged(t *testing.T) {
 		require.Equal(t, expected, txn.commit.isStaged)
 	}
 }
+
+func TestMemberOfAChainStagesAtTheRowThatItsSuccessorWaitsFor(t *testing.T) {
+	ownKey, previousKey := []byte("{1}own"), []byte("{0}previous")
+	for hasQueue, expectedKey := range map[bool][]byte{false: ownKey, true: previousKey} {
+		c := newTestCoordinator()
+		txn := beginTestTxn(c, makeBeginCall(string(ownKey)))
+		grantRequest(c, txn)
+		var contendedKey string
+		txn.client.session.send = func(reply *pb.Reply) { contendedKey = string(reply.GetContendedKey()) }
+		txn.client.session.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_LOCK_EXCLUSIVE, Keys: [][]byte{previousKey}})
+		c.admitter.handleWaiterNotice(1, &wire.WaiterNotice{Txn: txn.id, Key: wire.HashKey(ownKey)})
+		c.locks.handleReply(&wire.LockReply{
+			Wait: model.WaitID{Txn: txn.id, Request: txn.requests.nextNumber}, Token: 1, Values: []model.Value{{}}, Dependency: 1, HasQueue: hasQueue,
+		})
+		require.Equal(t, string(expectedKey), contendedKey)
+		txn.client.session.HandleCall(&pb.Call{Handle: 1, Operation: pb.Operation_OPERATION_COMMIT, Writes: []*pb.Write{{Key: ownKey}, {Key: previousKey}}})
+		require.Equal(t, !hasQueue, txn.commit.isStaged)
+	}
+}
