@@ -18,10 +18,10 @@ func TestSmallTransfersShareAPiece(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const latency, writerCount, transferCount, transferBytes = 10 * time.Millisecond, 16, 20, diskshare.MinPieceBytes
 		scheduler, class := NewScheduler(Caps{}), diskshare.Checkpoint
-		waitForDisk := func() error { time.Sleep(latency); return nil }
-		require.NoError(t, scheduler.RunLogSync(0, waitForDisk))
+		waitForDisk := func(err error) error { time.Sleep(latency); return err }
+		require.NoError(t, scheduler.RunLogSync(0, func() error { return waitForDisk(nil) }))
 		for scheduler.GetPieceBytes(class) < 4*transferBytes {
-			require.NoError(t, scheduler.RunPiece(nil, class, func() (int, error) { return scheduler.GetPieceBytes(class), waitForDisk() }))
+			require.NoError(t, scheduler.RunPiece(nil, class, func() (int, error) { return scheduler.GetPieceBytes(class), waitForDisk(nil) }))
 		}
 		start, startBytes, errOfWriter := time.Now(), scheduler.GetStats().BackgroundBytes[class], errors.New("error of one writer")
 		var inFlightBytes atomic.Int64
@@ -33,8 +33,7 @@ func TestSmallTransfersShareAPiece(t *testing.T) {
 					assert.Equal(t, expectedError, scheduler.runInSharedPiece(nil, class, transferBytes, func() error {
 						assert.LessOrEqual(t, int(inFlightBytes.Add(transferBytes)), scheduler.GetPieceBytes(class))
 						defer inFlightBytes.Add(-transferBytes)
-						time.Sleep(latency)
-						return expectedError
+						return waitForDisk(expectedError)
 					}))
 				}
 			})
