@@ -92,6 +92,8 @@ type Limits struct {
 	CertificateRetention time.Duration `yaml:"certificate_retention"`
 	// OutcomeRetention is how long after a transaction's begin its outcome can be looked up.
 	OutcomeRetention time.Duration `yaml:"outcome_retention"`
+	// RequestRetention is how long after an idempotent call a repetition gets its result.
+	RequestRetention time.Duration `yaml:"request_retention"`
 }
 
 // Values of Detector.Ranks.
@@ -133,6 +135,7 @@ func NewDefault() *Cluster {
 			EventLogMiB:          4096,
 			CertificateRetention: 30 * 24 * time.Hour,
 			OutcomeRetention:     time.Hour,
+			RequestRetention:     24 * time.Hour,
 		},
 		Detector: Detector{Ranks: RanksAdaptive, SurvivorFirst: true},
 	}

@@ -192,7 +192,7 @@ func (a *admitter) expireDelayedCall(txn *transaction) {
 		key := txn.call.getPendingKey()
 		a.txns.fail(txn, ending{
 			outcome: model.OutcomeLockTimeout, conflict: &pb.LockConflict{Key: key},
-			detail: fmt.Sprintf(model.AdmissionTimeoutDetail, key),
+			detail: fmt.Sprintf(model.AdmissionTimeoutDetail, model.DescribeKey(string(key))),
 		})
 		return
 	}

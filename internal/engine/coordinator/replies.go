@@ -94,7 +94,7 @@ func (s *Session) sendRefusal(handle uint64, end ending, isOutcomePresumed bool)
 }
 
 func makeConflictEnding(reply *wire.LockReply, key []byte) ending {
-	end := ending{outcome: reply.Failure, detail: fmt.Sprintf("key %q is locked", key), conflict: &pb.LockConflict{Key: key}}
+	end := ending{outcome: reply.Failure, detail: fmt.Sprintf("key %q is locked", model.DescribeKey(string(key))), conflict: &pb.LockConflict{Key: key}}
 	if blocker := reply.Blocker; blocker != (wire.Blocker{}) {
 		end.conflict.HolderTxnId, end.conflict.HolderLabel = blocker.Txn.String(), blocker.Label
 		end.detail += fmt.Sprintf(" by transaction %s with label %q", blocker.Txn, blocker.Label)

@@ -47,8 +47,7 @@ type expirer struct {
 	remainingShards []model.ShardID
 }
 
-// StartExpiry makes the runner delete the records of shards that are older than retention.
-func (r *Runner) StartExpiry(shards Shards, retention time.Duration) {
+func startExpirer(r *Runner, shards Shards, retention time.Duration) {
 	e := &expirer{context: r.context, runner: r, shards: shards, retention: retention}
 	e.context.Schedule(min(retention/passesPerRetention, maxFirstDelay), e.startPass)
 }

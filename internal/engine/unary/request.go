@@ -28,8 +28,8 @@ type Request struct {
 	call *pb.Call
 	// digest is nil without an idempotency key.
 	digest *requestrecord.Digest
-	// routingKey is on the shard whose leader runs the request fastest.
-	routingKey []byte
+	// RoutingKey is on the shard whose leader runs the request fastest.
+	RoutingKey []byte
 }
 
 // ParseRequest may run on any goroutine. The result aliases source.
@@ -46,13 +46,13 @@ func ParseRequest(source *pb.RunStepsRequest) (Request, error) {
 	if err := coordinator.CheckSteps(steps); err != nil {
 		return Request{}, err
 	}
-	request := Request{routingKey: coordinator.FindPrimaryKey(steps), call: &pb.Call{
+	request := Request{RoutingKey: coordinator.FindPrimaryKey(steps), call: &pb.Call{
 		Operation: pb.Operation_OPERATION_COMMIT_STEPS, Begin: true, Steps: steps,
 		Label: source.GetLabel(), Class: source.GetClass(), Priority: source.GetPriority(), TimeoutUs: source.GetLockTimeoutUs(),
 	}}
 	switch {
-	case request.routingKey == nil:
-		request.routingKey = steps[0].GetKey()
+	case request.RoutingKey == nil:
+		request.RoutingKey = steps[0].GetKey()
 	case len(key) == 0:
 		return Request{}, errors.New("idempotency_key is empty, but a step writes; set a key that is unique to this request, such as a UUID")
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/requestrecord"
-	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 const (
@@ -56,21 +55,17 @@ type Runner struct {
 	coordinator *coordinator.Coordinator
 	session     *coordinator.Session
 	calls       map[uint64]*Call // by handle
-	shardCount  int
 	lastHandle  uint64
 	isDraining  bool
 	// ObserveAttempt is nil except in the simulator. It gets the reply of each attempt.
 	ObserveAttempt func(*Call, *pb.Reply)
 }
 
-// NewRunner opens its session with the first call.
-func NewRunner(owner *coordinator.Coordinator) *Runner {
-	return &Runner{context: owner.Context, coordinator: owner, shardCount: owner.Cluster.ShardCount, calls: map[uint64]*Call{}}
-}
-
-// FindLoop returns the index of the loop that should run request. Unlike the other methods, it is safe on any goroutine.
-func (r *Runner) FindLoop(request *Request) int {
-	return r.context.FindLoop(wire.Route(model.FindShard(string(request.routingKey), r.shardCount)))
+// StartRunner also starts to delete the expired records of shards. It opens its session with the first call.
+func StartRunner(owner *coordinator.Coordinator, shards Shards) *Runner {
+	r := &Runner{context: owner.Context, coordinator: owner, calls: map[uint64]*Call{}}
+	startExpirer(r, shards, owner.Cluster.Limits.RequestRetention)
+	return r
 }
 
 // StartCall may call Done before it returns.
@@ -98,11 +93,10 @@ func (r *Runner) StartCall(call *Call) {
 // CancelCall ends a started call, unless it has ended or begun to commit.
 func (r *Runner) CancelCall(call *Call) { r.abandonCall(call, Result{Outcome: model.OutcomeCanceled}) }
 
-// SetDraining sends the callers to other nodes.
-func (r *Runner) SetDraining(isDraining bool) {
-	if r.isDraining = isDraining; isDraining {
-		r.abandonCalls(drainingDetail)
-	}
+// StartDrain sends current and later callers to other nodes.
+func (r *Runner) StartDrain() {
+	r.isDraining = true
+	r.abandonCalls(drainingDetail)
 }
 
 func (r *Runner) abandonCalls(detail string) {

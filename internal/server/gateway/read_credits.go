@@ -69,6 +69,12 @@ func (c *readCredits) interceptCall(ctx context.Context, request any, _ *grpc.Un
 		reservedBytes = min(computeMaxPageBytes(len(request.Keys), getReadLimit(request.Keys), 0), connectionReadBytes)
 	case *pb.ScanRowsRequest:
 		reservedBytes = computeMaxPageBytes(getPageLimit(request.MaxRows), getPageLimit(request.MaxBytes), int(request.MaxPackedBytes))
+	case *pb.RunStepsRequest:
+		response, err := handler(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return c.chargeStepsResponse(ctx, response.(*pb.RunStepsResponse))
 	default:
 		return handler(ctx, request)
 	}

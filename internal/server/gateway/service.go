@@ -29,6 +29,7 @@ type storeService struct {
 	// isStopping tells the sessions that the node, not their client, has ended them.
 	isStopping    atomic.Bool
 	lastSessionID atomic.Uint64
+	unaryCalls    unaryCalls
 }
 
 // computeSessionLimit lets the receive windows of all sessions and their bulk streams take half of memoryBytes.

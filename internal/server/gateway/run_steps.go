@@ -1,0 +1,131 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/unary"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// maxUnaryCalls bounds a node's pending calls of RunSteps, each of which has a goroutine and up to maxUnchargedBytes.
+const maxUnaryCalls = 16 * maxStreamsPerConnection
+
+// unaryCalls passes the calls of RunSteps to the event loops.
+type unaryCalls struct {
+	loops []Loop
+	// runners has that of each loop, which only that loop may use.
+	runners      []*unary.Runner
+	shardCount   int
+	pendingCount atomic.Int64
+	stopped      <-chan struct{}
+}
+
+func (u *unaryCalls) start(options *Options, stopped <-chan struct{}) {
+	u.loops, u.runners, u.shardCount, u.stopped = options.Loops, make([]*unary.Runner, len(options.Loops)), options.ShardCount, stopped
+	for index, loop := range u.loops {
+		loop.Post(func() { u.runners[index] = unary.StartRunner(loop.Coordinator(), loop.Shards()) })
+	}
+}
+
+func (u *unaryCalls) startDrain() {
+	for index, loop := range u.loops {
+		loop.Post(func() { u.runners[index].StartDrain() })
+	}
+}
+
+// RunSteps runs one transaction.
+func (s *storeService) RunSteps(ctx context.Context, request *pb.RunStepsRequest) (*pb.RunStepsResponse, error) {
+	return s.unaryCalls.runCall(ctx, request)
+}
+
+// runCall uses the event loop that has this node's replica of the call's primary, if there is one.
+func (u *unaryCalls) runCall(ctx context.Context, source *pb.RunStepsRequest) (*pb.RunStepsResponse, error) {
+	request, err := unary.ParseRequest(source)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	defer u.pendingCount.Add(-1)
+	if u.pendingCount.Add(1) > maxUnaryCalls {
+		return nil, status.Errorf(codes.ResourceExhausted, "the node has %d pending calls of RunSteps, the limit; retry after a backoff", maxUnaryCalls)
+	}
+	results := make(chan unary.Result, 1)
+	call := &unary.Call{Request: request, Done: func(result unary.Result) { results <- result }}
+	loopIndex := u.loops[0].Coordinator().Context.FindLoop(wire.Route(model.FindShard(string(request.RoutingKey), u.shardCount)))
+	loop := u.loops[loopIndex]
+	loop.Post(func() {
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			call.Timeout = time.Until(deadline)
+		}
+		if ctx.Err() != nil {
+			call.Done(unary.Result{Outcome: model.OutcomeCanceled})
+		} else {
+			u.runners[loopIndex].StartCall(call)
+		}
+	})
+	select {
+	case result := <-results:
+		if ctx.Err() == nil {
+			return result.Response, convertUnaryFailure(result)
+		}
+	case <-ctx.Done():
+		loop.Post(func() { u.runners[loopIndex].CancelCall(call) })
+		select { // The request stays charged to its budgets while the loop has it.
+		case <-results:
+		case <-u.stopped:
+		}
+	}
+	return nil, status.FromContextError(ctx.Err()).Err()
+}
+
+// convertUnaryFailure returns nil if result has a response.
+func convertUnaryFailure(result unary.Result) error {
+	code, advice := codes.Unavailable, "; it may have been applied, so send the same request again, to another node"
+	switch result.Outcome {
+	case model.OutcomeOpen:
+		return nil
+	case model.OutcomeInvalidArgument:
+		if result.IsKeyReused {
+			return status.Error(codes.AlreadyExists, result.Detail)
+		}
+		return status.Error(codes.InvalidArgument, result.Detail)
+	case model.OutcomeCanceled:
+		return status.Error(codes.Canceled, "an operator has canceled the transaction")
+	case model.OutcomeOverloaded:
+		code, advice = codes.ResourceExhausted, "; retry after a backoff"
+	case model.OutcomeDeadlock, model.OutcomeLockTimeout:
+		code, advice = codes.Aborted, ""
+	default:
+	}
+	if result.Detail != "" {
+		advice = ": " + result.Detail + advice
+	}
+	return status.Error(code, result.Outcome.String()+advice)
+}
+
+// chargeStepsResponse bounds the responses that clients have not read. A call cannot reserve memory for its
+// result while it waits for locks. But it can be repeated, so a large response that finds no memory is discarded.
+func (c *readCredits) chargeStepsResponse(ctx context.Context, response *pb.RunStepsResponse) (any, error) {
+	data, err := response.MarshalVT()
+	byteCount, connection := int64(len(data)), findConnection(ctx)
+	if err != nil || byteCount <= maxUnchargedBytes {
+		return mem.SliceBuffer(data), err
+	}
+	if connection.readCredits.TryAcquire(byteCount) {
+		if c.unsent.TryAcquire(byteCount) {
+			return c.trackResponse(connection, data, byteCount), nil
+		}
+		connection.readCredits.Release(byteCount)
+		c.closeStalledConnections()
+	}
+	return nil, status.Errorf(codes.ResourceExhausted,
+		"a response of %d bytes exceeds the limit for unread responses: %d bytes per connection and %d per node; send the same request again",
+		byteCount, connectionReadBytes, readStageBytes)
+}
