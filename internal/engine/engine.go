@@ -35,8 +35,6 @@ type Options struct {
 	// History is shared by all loops of the node.
 	History replication.NodeHistory
 	Events  eventlog.Sink
-	// Override is empty except in disaster recovery.
-	Override replication.Override
 	// OnClusterTime, if not nil, is called once Context.HasClusterTime. No transaction may begin before:
 	// its ID would have an old Timestamp, and its commit record would expire at once.
 	OnClusterTime func()
@@ -89,7 +87,7 @@ func New(options Options) (*Engine, error) {
 	var err error
 	e.replication, err = replication.NewHost(replication.Options{
 		Context: context, Cluster: cluster, Log: options.Log, Store: options.Store, NewStateMachine: e.shards.AddReplica,
-		IsDiskStalled: events.isStalled, Registry: options.Registry, Override: options.Override,
+		IsDiskStalled: events.isStalled, Registry: options.Registry,
 		History: options.History, Links: e.links, RetainedLogs: options.RetainedLogs,
 	})
 	if err != nil {

@@ -208,7 +208,7 @@ func (s *appendStream) sendBacklog() backlogResult {
 	switch {
 	case errors.Is(err, retention.ErrPending):
 		return backlogNotReady
-	case s.search != nil && (err != nil || s.search.isForeign(unsent.Base)):
+	case s.search != nil && err != nil:
 		s.requestSnapshot()
 		return backlogNotReady
 	case err != nil:

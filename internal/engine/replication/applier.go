@@ -61,7 +61,7 @@ func (a *applier) saveMachine(applied position, members membership) []byte {
 	assertInvariant(a.hasRows || a.replay != nil, "a replica without rows saves no state")
 	return encodeCheckpoint(&checkpoint{
 		applied: applied, membership: members, machineState: a.machine.SaveState(),
-		history: a.log.state.history, branches: a.log.state.branches.selectThrough(applied.Term),
+		history: a.log.state.history, generation: a.log.state.generation,
 	})
 }
 
@@ -127,7 +127,7 @@ func (a *applier) applyCommitted() {
 		entry := &a.log.memory.getEntriesAfter(a.log.applied.Index)[0]
 		appliedBytes += getEntryBytes(entry)
 		if entry.Term != a.log.applied.Term {
-			a.log.state.recordTermEnd(a.log.applied, entry.Term)
+			a.log.state.recordTermEnd(a.log.applied)
 		}
 		a.log.applied = getEntryPosition(entry)
 		if entry.Type != raftpb.EntryNormal {

@@ -1,6 +1,9 @@
 package replication
 
-import "github.com/edgechase/edgechase/internal/engine/replication/retention"
+import (
+	"github.com/edgechase/edgechase/internal/engine/replication/generation"
+	"github.com/edgechase/edgechase/internal/engine/replication/retention"
+)
 
 const (
 	// checkpointTicks is the mean interval between the checkpoints of a replica that applies entries.
@@ -21,7 +24,7 @@ type checkpoint struct {
 	membership   membership
 	machineState []byte
 	history      historyID
-	branches     branchList
+	generation   generation.Generation
 }
 
 // checkpointer makes a replica's rows durable, and decides when entries are dropped from disk and from memory.

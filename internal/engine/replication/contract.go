@@ -24,8 +24,6 @@ type Options struct {
 	NewStateMachine func(shard model.ShardID, group Group, rows storage.Rows) StateMachine
 	// IsDiskStalled, unless nil, reports a stall of other files than Log. It has the effects of a stalled log sync.
 	IsDiskStalled func() bool
-	// Override is empty except in disaster recovery.
-	Override Override
 }
 
 // StateMachine is the replicated application of one Raft group. Its methods may call Group.
@@ -74,10 +72,10 @@ type Group interface {
 	GetEarlierLeaseExpiry() time.Duration
 	// GetLeader returns the current term and its leader, or node 0 if that is unknown.
 	GetLeader() (node model.NodeID, term uint64)
-	// GetHistoryKey returns, on a leader, a value that differs from that of any earlier leader whose commits an Override may have undone.
+	// GetHistoryKey returns, on a leader, a value that differs from that of any earlier leader whose commits a recovery may have undone.
 	GetHistoryKey() uint64
-	// HasBranch reports, on a leader, whether an Override has ever continued its log.
-	HasBranch() bool
+	// GetGeneration returns generation.Generation.Number, which is 0 unless the shard has been recovered.
+	GetGeneration() uint64
 	// GetReplicaNodes returns the nodes of the current voters. The caller must not modify the slice.
 	GetReplicaNodes() []model.NodeID
 	// MayHaveIntactFollower reports whether this replica leads, and another voter is not known to have damaged rows.

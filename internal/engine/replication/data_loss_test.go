@@ -27,19 +27,13 @@ func (c *testCluster) requireStoppedForDataLoss() {
 	require.NotZero(c.t, c.sumStats().DataLostReplicas, c.formatStatuses())
 }
 
-// acceptDataLoss restarts all nodes with Override.AcceptDataLoss, and makes the oracle forget the lost history.
-func (c *testCluster) acceptDataLoss() {
-	*c.shards[0] = shardOracle{digests: map[uint64]uint64{}}
+func (c *testCluster) resetOracle() { *c.shards[0] = shardOracle{digests: map[uint64]uint64{}} }
+
+func (c *testCluster) cloneDisks() (disks []testDisk) {
 	for _, node := range c.nodes {
-		node.override.AcceptDataLoss = true
-		node.restartWithDisk(node.disk)
+		disks = append(disks, node.disk.clone())
 	}
-	c.requireConvergence()
-	for _, node := range c.nodes {
-		node.override.AcceptDataLoss = false
-		node.restartWithDisk(node.disk)
-	}
-	c.requireConvergence()
+	return disks
 }
 
 func TestShardStopsAfterDataLossUntilThatIsAccepted(t *testing.T) {
@@ -67,7 +61,6 @@ func TestShardStopsAfterDataLossUntilThatIsAccepted(t *testing.T) {
 			c.requireStoppedForDataLoss()
 			c.restartAfter(keepDisk, test.affected...)
 			c.requireStoppedForDataLoss()
-			c.acceptDataLoss()
 		})
 	}
 }
@@ -78,13 +71,6 @@ func TestStoppedShardResumesWhenADiskIsRestored(t *testing.T) {
 	c.restartAfter(wipeMachine, 1, 2)
 	c.requireStoppedForDataLoss()
 	c.getNode(1).restartWithDisk(original)
-	c.requireConvergence()
-}
-
-func TestAcceptedDataLossKeepsTheRemainingCopy(t *testing.T) {
-	c := newCheckpointedCluster(t, 3, 1)
-	c.requireConvergence()
-	c.restartAfter(func(n *testNode) { n.disk, n.override.AcceptDataLoss = newTestDisk(), true }, 1, 2)
 	c.requireConvergence()
 }
 
@@ -146,7 +132,6 @@ func TestFormerMemberRevealsTheLossOfAMovedShard(t *testing.T) {
 		}
 	}
 	c.requireStoppedForDataLoss()
-	c.acceptDataLoss()
 }
 
 func TestOutdatedRemovalDoesNotHideAWipedVoter(t *testing.T) {

@@ -38,7 +38,7 @@ func TestWatermarkThatOvertakesReportsStopsNoShard(t *testing.T) {
 	lagging := c.restartWithLaggingReplica()
 	wasBehindCommit, wasUnreadable := false, false
 	c.delayMainLane(3, func() {
-		if lagging.recovery.phase == recoveryCatchingUp && lagging.recovery.isBehindCommit(lagging.recovery.witnesses.buildSurvey()) {
+		if lagging.recovery.phase == recoveryCatchingUp && lagging.recovery.lacksCommit(lagging.recovery.witnesses.buildSurvey()) {
 			wasBehindCommit = true
 		}
 		require.Zero(t, c.sumStats().DataLostReplicas)
@@ -50,24 +50,19 @@ func TestWatermarkThatOvertakesReportsStopsNoShard(t *testing.T) {
 }
 
 // The reports of the collect round are in transit during a change of the leader.
-func TestWatermarkThatOvertakesReportsCausesNoAcceptedLoss(t *testing.T) {
-	for name, override := range map[string]Override{"no override": {}, "accept data loss": {AcceptDataLoss: true}} {
-		t.Run(name, func(t *testing.T) {
-			c := newSettledCluster(t, 1, 3, 1)
-			c.restartAfter(func(n *testNode) { n.override, n.mainLaneDelay = override, 4*time.Second }, 3)
-			restarted := c.getNode(3).host.findReplica(0)
-			c.waitUntil(10*time.Second, func() bool { return restarted.recovery.phase == recoveryCollecting })
-			c.runFor(100 * time.Millisecond)
-			c.moveLeader(2)
-			c.delayMainLane(3, func() {
-				require.False(t, restarted.recovery.isRefused)
-				require.Empty(t, restarted.log.state.branches)
-			})
-			require.NotNil(t, c.getNode(2).host.findReplica(0).driver.leadership)
-			require.NotEqual(t, replicaQuerying, restarted.phase)
-			c.requireConvergence()
-		})
-	}
+func TestWatermarkThatOvertakesReportsStopsNoReplica(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 1)
+	c.restartAfter(func(n *testNode) { n.mainLaneDelay = 4 * time.Second }, 3)
+	restarted := c.getNode(3).host.findReplica(0)
+	c.waitUntil(10*time.Second, func() bool { return restarted.recovery.phase == recoveryCollecting })
+	c.runFor(100 * time.Millisecond)
+	c.moveLeader(2)
+	c.delayMainLane(3, func() {
+		require.False(t, restarted.recovery.isRefused)
+	})
+	require.NotNil(t, c.getNode(2).host.findReplica(0).driver.leadership)
+	require.NotEqual(t, replicaQuerying, restarted.phase)
+	c.requireConvergence()
 }
 
 // Only the observer, node 4, has the watermark. The repeated round ends after the timeout for its answer.

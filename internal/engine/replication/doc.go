@@ -15,12 +15,11 @@
 //	├ registryGossip          spreads the set of shards that exist
 //	├ NodeHistory, per node   suspends the node while a peer runs another history
 //	├ snapshotScheduler       limits concurrent snapshots
-//	└ slot, per shard         creates and destroys the replica, and checks its peers' historyID and branches
+//	└ slot, per shard         creates and destroys the replica, and checks its peers' historyID and generation
 //	  ├ durableState          term, vote and newest membership; writes storage.Log
 //	  └ replica               connects the parts below, and owns their lifecycle
 //	    ├ replicaLog          entries, and the memberships in them; older ones are in a retention.Log
 //	    ├ peerSet             sends messages; keeps incarnations apart
-//	    │ └ unconfirmedRemoval  keeps the replica stopped and intact until a live group confirms its removal
 //	    ├ recovery            decides, from its witnessSet's survey, when the replica may join
 //	    ├ tokenIssuer         leaves a restartToken with one voter at a clean stop
 //	    ├ election            decides when to campaign and vote

@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/generation"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
@@ -31,26 +32,35 @@ type durableState struct {
 	// fingerprints has at most one element per node. needsFingerprint means that the loaded state predates them.
 	fingerprints     []upgradeFingerprint
 	needsFingerprint bool
-	// branches outlast the replica, because they tell whether newestMembership has been undone.
-	branches branchList
+	// generation outlasts the replica, because newestMembership belongs to it.
+	generation generation.Generation
+	// seal, unless 0, keeps the replica out of its group. It is minSeal, or the number of the generation that a recovery is preparing.
+	seal uint64
+	// candidates are the nodes that may have begun a generation for a recovery that has sealed the replica. The slice is immutable.
+	candidates []model.NodeID
+	// sealSync and generationSync are the sequence numbers of the syncs that make the seal, and a generation that this node begins, durable.
+	sealSync, generationSync uint64
 	// termEnds has the last committed position of up to maxTermEndCount earlier terms, oldest first. It outlasts the entries.
 	termEnds []position
 }
 
 const maxTermEndCount = 32
 
-// recordTermEnd records that a committed entry of nextTerm follows last. That becomes durable with the truncation of those entries.
-func (s *durableState) recordTermEnd(last position, nextTerm uint64) {
-	s.branches.recordBase(last, nextTerm)
+// recordTermEnd records that a committed entry of a later term follows last. That becomes durable with the truncation of those entries.
+func (s *durableState) recordTermEnd(last position) {
 	if count := len(s.termEnds); count == 0 || s.termEnds[count-1].Term < last.Term {
 		s.termEnds = append(s.termEnds[max(count+1-maxTermEndCount, 0):], last)
 	}
 }
 
 // load leaves the state unchanged if encoded is empty.
-func (s *durableState) load(encoded []byte) error {
+func (s *durableState) load(encoded []byte, entries []raftpb.Entry) error {
+	var lastTerm uint64
+	if len(entries) > 0 {
+		lastTerm = entries[len(entries)-1].Term
+	}
 	if len(encoded) > 0 {
-		if err := decodeState(encoded, s); err != nil {
+		if err := decodeState(encoded, lastTerm, s); err != nil {
 			return err
 		}
 		s.needsFingerprint = encoded[0] < firstFingerprintVersion
@@ -127,3 +137,8 @@ func (s *durableState) raiseTerm(term uint64) {
 		s.hardState.Term, s.hardState.Vote = term, raft.None
 	}
 }
+
+// isStartingGeneration reports whether peers must not learn of the generation yet. They would give up their copies for one that a crash can still undo.
+func (s *durableState) isStartingGeneration() bool { return !s.syncs.isComplete(s.generationSync) }
+
+func (s *durableState) clearSeal() { s.seal, s.candidates = 0, nil }

@@ -55,14 +55,9 @@ func (g group) GetLeader() (node model.NodeID, term uint64) {
 	return g.driver.election.leader, g.driver.log.getTerm()
 }
 
-func (g group) GetHistoryKey() uint64 {
-	log := g.driver.log
-	return computeWatermarkKey(log.state.history, log.state.branches.selectThrough(log.getTerm()))
-}
+func (g group) GetHistoryKey() uint64 { return g.driver.log.state.computeWatermarkKey() }
 
-func (g group) HasBranch() bool {
-	return len(g.driver.log.state.branches.selectThrough(g.driver.log.getTerm())) > 0
-}
+func (g group) GetGeneration() uint64 { return g.driver.log.state.generation.Number }
 
 func (g group) GetReplicaNodes() []model.NodeID { return g.driver.log.membership.Voters }
 

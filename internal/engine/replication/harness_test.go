@@ -70,7 +70,6 @@ type testNode struct {
 	id        model.NodeID
 	disk      testDisk
 	diskDelay time.Duration
-	override  Override
 	// mainLaneDelay is added to the delay of the frames that the node receives on wire.LaneMain.
 	mainLaneDelay time.Duration
 	// ignoresHandovers models lock tables that are too large to move.
@@ -216,7 +215,7 @@ func (n *testNode) start() {
 	host, err := NewHost(Options{
 		Context: n.context, Cluster: c.config, Log: n.disk.log.NewHandle(diskOptions), Store: n.disk.rows.NewHandle(diskOptions),
 		RetainedLogs: n.disk.retained.NewHandle(diskOptions),
-		Registry:     n.disk.registry, History: new(nodehistory.State), NewStateMachine: n.newMachine, Override: n.override, Links: n.links,
+		Registry:     n.disk.registry, History: new(nodehistory.State), NewStateMachine: n.newMachine, Links: n.links,
 	})
 	require.NoError(c.t, err)
 	n.host = host

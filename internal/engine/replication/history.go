@@ -1,19 +1,18 @@
 package replication
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/generation"
 )
 
 // ErrHistoryConflict tells an operator what ReplicaStatus.ConflictingNodes means.
 var ErrHistoryConflict = errors.New("the nodes' data directories hold different histories, as after a start without the data volumes; " +
-	"nothing was overwritten; restart each node with its original data directory, or with an empty one if an --unsafe flag has undone its commits")
+	"nothing was overwritten; restart each node with its original data directory, " +
+	`or stop the nodes whose history you give up and run "edgechase recover"`)
 
 // historyID identifies one history of a shard. Terms and indexes are comparable only within one.
 // The zero value means that the replica has no history yet.
@@ -35,7 +34,10 @@ type historyClaim struct {
 	IsBinding bool
 	// Fingerprint is the sender's own.
 	Fingerprint upgradeFingerprint
-	Log         logSummary
+	Generation  generation.Generation
+	// HasEntries means that the sender has a replica with entries, the last committed one of which is at Commit.
+	HasEntries bool
+	Commit     position
 }
 
 // historyKeeper is the part of a slot that decides which history its replica belongs to.
@@ -44,8 +46,7 @@ type historyKeeper interface {
 	proposeHistory()
 	publishHistory()
 	admitReport(sender *peer, message *report) bool
-	recordConflict(remote *peer, isConflict bool)
-	learnPeerMembership(claim *historyClaim, committed *membership)
+	verifyGeneration()
 }
 
 // hasData reports whether the slot holds, or is importing, anything that a leader has produced.
@@ -61,53 +62,50 @@ func (s *durableState) hasData() bool {
 func (l *replicaLog) hasData() bool { return l.state.hasData() || !l.isEmpty() || l.hasUnusableEntries }
 
 func (s *slot) getHistoryClaim() historyClaim {
-	return historyClaim{
-		ID: s.state.history, IsBinding: s.state.history.isSet() && s.hasData(), Fingerprint: s.state.findFingerprint(s.env.self), Log: *s.summarizeLog(),
+	claim := historyClaim{
+		ID: s.state.history, IsBinding: s.state.history.isSet() && s.hasData(), Fingerprint: s.state.findFingerprint(s.env.self), Generation: s.state.generation,
 	}
+	if r := s.replica; r != nil {
+		claim.HasEntries, claim.Commit = !r.log.isEmpty(), r.log.getCommitPosition()
+	}
+	return claim
 }
 
 // loadHistory combines the IDs of the log and of the rows, either of which may have been lost or replaced.
 func (s *durableState) loadHistory(stored *checkpoint, hasEntries bool) error {
 	hasLog := hasEntries || s.hasData()
 	switch hasRows := stored.history.isSet() && stored.applied != getInitialPosition(); {
+	case hasLog && s.isSupersededCheckpoint(stored):
 	case hasRows && hasLog && s.history.isSet() && s.history != stored.history:
 		return fmt.Errorf("the log has history %x, and the rows have %x: %w", s.history, stored.history, ErrHistoryConflict)
 	case hasRows:
 		s.history = stored.history
+		if !hasLog || stored.generation.Supersedes(&s.generation) {
+			s.generation = stored.generation
+		}
 	case !hasLog && s.history == getLegacyHistory():
-		s.history = historyID{}
+		s.history, s.generation = historyID{}, generation.Generation{}
 	}
 	return nil
 }
 
-// loadBranches combines the branches of the log and of the rows.
-func (s *durableState) loadBranches(stored *checkpoint, entries []raftpb.Entry) error {
-	lastTerm := s.truncated.Term
-	if len(entries) > 0 {
-		lastTerm = entries[len(entries)-1].Term
-	}
-	isReduced := s.branches.removeOutdated(lastTerm, stored.branches, stored.applied.Term)
-	if s.branches.excludesTerms(stored.branches, stored.applied.Term) || stored.branches.excludesTerms(s.branches, lastTerm) {
-		return fmt.Errorf("the log has branches %v, and the rows have %v: %w", s.branches, stored.branches, ErrHistoryConflict)
-	}
-	if s.branches.addBranches(stored.branches) || isReduced {
-		s.save()
-	}
-	return nil
+// isSupersededCheckpoint reports whether stored precedes a recovery. Its rows are then usable only if the log has their position.
+func (s *durableState) isSupersededCheckpoint(stored *checkpoint) bool {
+	return s.generation.Supersedes(&stored.generation) && s.generation.ID != stored.generation.ID && s.history.Cluster == stored.history.Cluster
 }
 
-// reconcileHistory adopts a peer's history if the slot's own yields to it. It must precede any other use of the peer's message.
-func (s *slot) reconcileHistory(claim historyClaim, committed *membership) (isConflict bool) {
+// reconcileHistory adopts a peer's history if the slot's own yields to it.
+func (s *slot) reconcileHistory(claim *historyClaim, committed *membership) (isConflict bool) {
 	switch own := s.getHistoryClaim(); {
 	case claim.ID == own.ID && s.state.isForeignFingerprint(claim.Fingerprint):
 		return true
 	case claim.ID == own.ID && claim.IsBinding && (!own.IsBinding || s.hasOnlyMembership()):
-		if !own.IsBinding || claim.Log.hasEntries() {
+		if !own.IsBinding || claim.HasEntries {
 			s.adoptionExpiryTick = s.env.tickCount + conflictExpiryTicks
 		}
 		return s.isBoundElsewhere(claim.ID)
 	case claim.ID == own.ID || !claim.ID.isSet():
-	case own.IsBinding && (!s.hasOnlyMembership() || !claim.Log.hasEntries() || claim.ID.Cluster == own.ID.Cluster):
+	case own.IsBinding && (!s.hasOnlyMembership() || !claim.HasEntries || claim.ID.Cluster == own.ID.Cluster):
 		return claim.IsBinding
 	case s.replica == nil && committed.isInitial() && !own.IsBinding: // an observer stores nothing about the shard
 	case claim.IsBinding:
@@ -121,9 +119,9 @@ func (s *slot) reconcileHistory(claim historyClaim, committed *membership) (isCo
 		if isTentative && own.ID.isSet() && own.ID.Cluster != claim.ID.Cluster {
 			s.forgetHistory(committed)
 		}
-		s.adoptHistory(claim.ID)
+		s.adoptHistory(claim.ID, &claim.Generation)
 	case claim.ID.Shard > own.ID.Shard && s.env.tickCount >= s.adoptionExpiryTick:
-		s.adoptHistory(claim.ID)
+		s.adoptHistory(claim.ID, &claim.Generation)
 	}
 	return false
 }
@@ -160,15 +158,13 @@ func (s *slot) isBoundElsewhere(id historyID) bool {
 	return cluster != 0 && cluster != id.Cluster
 }
 
-// adoptHistory revokes all cookies, so that Raft messages and snapshots pass only between replicas with the same ID.
-func (s *slot) adoptHistory(id historyID) {
+func (s *slot) adoptHistory(id historyID, current *generation.Generation) {
 	if r := s.replica; r != nil && r.phase != replicaQuerying {
 		r.earlierHistories = append(r.earlierHistories, s.state.history)
 	}
-	s.state.history, s.state.branches = id, nil
-	s.state.save()
+	s.state.history = id
+	s.setGeneration(current)
 	if r := s.replica; r != nil {
-		r.peers.revokeCookies()
 		for _, remote := range r.peers.known {
 			if remote.incarnation != 0 {
 				remote.report = nil
@@ -177,10 +173,9 @@ func (s *slot) adoptHistory(id historyID) {
 	}
 }
 
-// publishHistory binds the node to the history of the slot's data. A membership suffices
-// only at a start that accepts a loss, so that all shards which then start empty share a cluster.
+// publishHistory binds the node to the history of the slot's data. A membership does not suffice.
 func (s *slot) publishHistory() {
-	if s.getHistoryClaim().IsBinding && (!s.hasOnlyMembership() || s.options.Override.AcceptDataLoss) {
+	if s.getHistoryClaim().IsBinding && !s.hasOnlyMembership() {
 		s.env.history.BindCluster(s.state.history.Cluster)
 	}
 }
@@ -197,7 +192,7 @@ func (s *slot) proposeHistory() {
 		cluster = s.env.generateID()
 	}
 	if cluster != 0 {
-		s.adoptHistory(historyID{Cluster: cluster, Shard: s.env.generateID()})
+		s.adoptHistory(historyID{Cluster: cluster, Shard: s.env.generateID()}, new(generation.Generation))
 		return
 	}
 	// The nodes take turns, or their queries would keep gossipShard from starting. Its leader's announcement informs them all.
@@ -209,23 +204,13 @@ func (s *slot) proposeHistory() {
 	}
 }
 
-// admitReport reports whether message comes from the slot's history, or from a node without data or a replica.
+// admitReport reports whether message comes from the slot's history and generation, or from a node without a replica. It may close the replica.
 func (s *slot) admitReport(sender *peer, message *report) bool {
-	isForeign := s.reconcileHistory(message.History, &message.Membership)
-	isFork := s.reconcileFork(sender.node, &message.History, &message.Membership)
-	if isFork {
-		s.disputeFork(sender)
-	}
-	isConflict := isFork || isForeign || message.IsConflict
-	s.recordClaim(sender, &message.History, isConflict)
-	return !isConflict && (message.Incarnation == 0 || s.mergeBranches(&message.History))
-}
-
-// recordClaim records whether claim conflicts with the slot, and whether an override has decided against it.
-func (s *slot) recordClaim(remote *peer, claim *historyClaim, isConflict bool) {
-	local := s.summarizeLog()
-	remote.isUndone = claim.ID == s.state.history && !claim.Log.HasLeader && local.excludesLog(&claim.Log) && !claim.Log.excludesLog(local)
-	s.recordConflict(remote, isConflict)
+	relation := s.reconcileClaim(&message.History, &message.Membership)
+	isConflict := relation == relationConflict || relation == relationSame && message.IsConflict
+	s.recordConflict(sender, isConflict)
+	isSame := message.History.ID == s.state.history && message.History.Generation.Equals(&s.state.generation)
+	return relation == relationSame && !isConflict && (message.Incarnation == 0 || isSame)
 }
 
 func (s *slot) recordConflict(remote *peer, isConflict bool) {
@@ -240,15 +225,14 @@ func (s *slot) recordConflict(remote *peer, isConflict bool) {
 	remote.report, remote.outgoingCookie = nil, 0
 }
 
-// listConflictingNodes returns the nodes whose history keeps the replica stopped. It omits a node with an undone
-// log, unless the override is disputed: that node reports the conflict, and an operator must not empty this one.
+// listConflictingNodes returns the nodes whose history keeps the replica stopped.
 func listConflictingNodes(r *replica) (nodes []model.NodeID) {
 	for _, remote := range r.peers.known {
-		if r.election.leader == 0 && r.env.tickCount < remote.conflictExpiryTick && (!remote.isUndone || r.peers.isDisputed()) {
+		if r.election.leader == 0 && r.env.tickCount < remote.conflictExpiryTick {
 			nodes = append(nodes, remote.node)
 		}
 	}
-	if node := cmp.Or(r.peers.supersedingNode, r.env.history.GetConflictingNode()); node != 0 && nodes == nil {
+	if node := r.env.history.GetConflictingNode(); node != 0 && nodes == nil {
 		return []model.NodeID{node}
 	}
 	return nodes

@@ -54,9 +54,6 @@ type replicaSet struct {
 // NewHost loads the replicas of the loop's shards and schedules their timers.
 func NewHost(options Options) (*Host, error) {
 	context, timers := options.Context, options.Cluster.Timers
-	if err := options.Override.validate(context.Node); err != nil {
-		return nil, err
-	}
 	h := &Host{options: options, slots: make([]*slot, options.Cluster.ShardCount)}
 	h.env = environment{
 		history: options.History, links: options.Links,
@@ -77,7 +74,6 @@ func NewHost(options Options) (*Host, error) {
 		}
 		h.slots[shard].publishHistory()
 	}
-	h.options.Override = Override{} // later replicas are no part of the incident
 	context.SchedulePeriodic(timers.Heartbeat, h.runTick)
 	return h, nil
 }
@@ -119,10 +115,6 @@ func (h *Host) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return decodeAndHandle(from, envelope.Payload, target.handleTargetOffer)
 	case kindWatermarks:
 		return decodeAndHandle(from, envelope.Payload, h.handleWatermarks)
-	case kindForkDispute:
-		return deliverToReplica(target, from, envelope.Payload, (*replica).handleForkDispute)
-	case kindRebaseRequest:
-		return deliverToReplica(target, from, envelope.Payload, (*replica).handleRebaseRequest)
 	case kindTokenOffer:
 		return deliverToReplica(target, from, envelope.Payload, (*replica).handleTokenOffer)
 	default:

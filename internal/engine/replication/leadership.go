@@ -25,7 +25,7 @@ type leadership struct {
 	holds           holdPlanner
 	snapshots       *snapshotSender
 	hasSubmitted    bool
-	// announcementCount is the number of turns of replica.announceBranchesInTurn.
+	// announcementCount is the number of turns of replica.announceRecoveryInTurn.
 	announcementCount int
 }
 
@@ -60,17 +60,14 @@ func newLeadership(driver *raftDriver) *leadership {
 func (l *leadership) canContinue() bool {
 	voters := l.log.membership.Voters
 	isConnected := l.followers.hasQuorum(voters, func(f *follower) bool { return f.unresponsiveTicks <= l.env.electionTicks+1 })
-	return isConnected && !l.peers.isSuspended() && (!l.env.syncs.isStalled() || len(voters) == 1)
+	return isConnected && !l.env.isSuspended() && (!l.env.syncs.isStalled() || len(voters) == 1)
 }
 
 // isEveryCopyLost reports whether no member has rows from which to repair the others. A leader
 // without rows sends no snapshot, so the rows of a follower that needs one can never become current.
-func (l *leadership) isEveryCopyLost(override *Override) bool {
+func (l *leadership) isEveryCopyLost() bool {
 	mayHaveRows := func(f *follower) bool {
-		if !f.isResponsive() {
-			return !override.isLost(f.node) || f.unresponsiveTicks <= l.env.electionTicks
-		}
-		return f.damage != storage.DamageTotal && !f.isBehindLog || f.copy != copyProgress{}
+		return !f.isResponsive() || f.damage != storage.DamageTotal && !f.isBehindLog || f.copy != copyProgress{}
 	}
 	return !l.applier.hasRows && l.applier.replay == nil && l.followers.selectNodes(l.log.membership.listMembers(), mayHaveRows) == nil
 }

@@ -2,8 +2,6 @@ package replication
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/edgechase/edgechase/internal/storage"
 )
 
 // logSearch is the state of an appendStream whose member needs entries that have left the memory. The library then waits for
@@ -12,13 +10,8 @@ import (
 type logSearch struct {
 	// isProbing means that the member is not known to hold the entry at sentIndex.
 	isProbing, isProbeSent bool
-	// accepted is the highest that the member has acknowledged during this search. Its Term is 0 for the current one.
-	accepted position
-}
-
-// isForeign reports whether the member has acknowledged another entry than own, because an Override has undone its commit.
-func (s *logSearch) isForeign(own storage.LogPosition) bool {
-	return s.accepted.Index == own.Index && s.accepted.Term != 0 && s.accepted.Term != own.Term
+	// acceptedIndex is the highest that the member has acknowledged during this search.
+	acceptedIndex uint64
 }
 
 // startSearch handles the library's request for a snapshot.
@@ -60,9 +53,7 @@ func (s *appendStream) handleSearchResponse(response *raftpb.Message) (isAdmitte
 		s.handleSearchRejection(response.Index, response.RejectHint)
 		return false
 	}
-	if response.Index > search.accepted.Index {
-		search.accepted = position{Term: response.LogTerm, Index: response.Index}
-	}
+	search.acceptedIndex = max(search.acceptedIndex, response.Index)
 	switch {
 	case response.Index >= log.memory.base.Index:
 		s.reset()
@@ -77,9 +68,9 @@ func (s *appendStream) handleSearchResponse(response *raftpb.Message) (isAdmitte
 func (s *appendStream) handleSearchRejection(rejectedIndex, hintIndex uint64) {
 	search, baseIndex := s.search, s.leader.log.retained.GetBaseIndex()
 	switch {
-	case search.isProbing && rejectedIndex != s.sentIndex, rejectedIndex <= search.accepted.Index: // outdated
-	case search.accepted.Index != 0: // An append is lost.
-		s.probeIndex(search.accepted.Index)
+	case search.isProbing && rejectedIndex != s.sentIndex, rejectedIndex <= search.acceptedIndex: // outdated
+	case search.acceptedIndex != 0: // An append is lost.
+		s.probeIndex(search.acceptedIndex)
 	case rejectedIndex <= baseIndex || hintIndex < baseIndex:
 		s.requestSnapshot()
 	case hintIndex < rejectedIndex:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/generation"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -21,9 +22,7 @@ const (
 	kindTargetOffer
 	kindTokenOffer
 	kindHistoryRuns
-	kindRebaseRequest
 	kindWatermarks
-	kindForkDispute
 
 	kindHeartbeat  = wire.HeartbeatKind
 	kindUrgentRaft = wire.UrgentReplicationKind
@@ -74,7 +73,16 @@ func codeHistoryClaim(c *codec.Codec, value *historyClaim) {
 	codec.Bool(c, &value.IsBinding)
 	codec.Int(c, &value.Fingerprint.Node)
 	codec.Fixed64(c, &value.Fingerprint.Hash)
-	value.Log.Code(c)
+	codec.Int(c, &value.Generation.Number)
+	codec.Int(c, &value.Generation.ID)
+	codec.Int(c, &value.Generation.Parent)
+	codec.Int(c, &value.Generation.FirstTerm)
+	codec.Slice(c, (*[]generation.Position)(&value.Generation.Base), func(c *codec.Codec, end *generation.Position) { codePosition(c, (*position)(end)) })
+	codec.Int(c, &value.Generation.HighestNode)
+	codec.Bool(c, &value.Generation.AcceptsLoss)
+	codec.Bool(c, &value.Generation.IsUnverified)
+	codec.Bool(c, &value.HasEntries)
+	codePosition(c, &value.Commit)
 }
 
 // query asks for a report. It creates the receiver's replica if Membership lists the receiver.
@@ -118,7 +126,7 @@ type report struct {
 	ClusterHistory uint64
 	// IsConflict means that the sender ignored the query, which came from another history.
 	IsConflict bool
-	// Watermark is the sender's for the history and the branches of the query.
+	// Watermark is the sender's for the history and the generation of the query.
 	Watermark model.Watermark
 	// RestartToken is that of the querying incarnation or its predecessor, or nil.
 	RestartToken *restartToken
@@ -184,15 +192,6 @@ func (*cookieRejection) Kind() wire.Kind { return kindCookieRejection }
 func (*cookieRejection) isValid() bool { return true }
 
 func (*cookieRejection) Code(*codec.Codec) {}
-
-// forkDispute suspends the receiver's replica; see slot.disputeFork.
-type forkDispute struct{}
-
-func (*forkDispute) Kind() wire.Kind { return kindForkDispute }
-
-func (*forkDispute) isValid() bool { return true }
-
-func (*forkDispute) Code(*codec.Codec) {}
 
 // chunkType is the content of a snapshotChunk. A transfer sends the types in this order,
 // except that chunkRowsPrefix may precede any chunk with rows.

@@ -31,49 +31,6 @@ func TestOldDiskBesideAnEmptyOneStopsTheShard(t *testing.T) {
 	}
 }
 
-func TestAcceptedRollbackSupersedesTheWatermarks(t *testing.T) {
-	c := newSettledCluster(t, 1, 4, 1)
-	disks := map[model.NodeID]testDisk{}
-	for _, node := range c.nodes {
-		disks[node.id] = node.disk.clone()
-	}
-	for range 3 { // raises the term of the watermark
-		c.restartAfter(keepDisk, 1, 2, 3)
-		c.requireConvergence()
-		c.runFor(2 * time.Second)
-	}
-	c.restartAfter(func(n *testNode) { n.disk = disks[n.id] }, 1, 2, 3)
-	c.requireStoppedForDataLoss()
-	*c.shards[0] = shardOracle{digests: map[uint64]uint64{}}
-	for _, isAccepted := range []bool{true, false} {
-		c.restartAfter(func(n *testNode) { n.override.AcceptDataLoss = isAccepted }, 1, 2, 3)
-		c.requireConvergence()
-	}
-}
-
-func TestAcceptedDataLossContinuesFromALaggingCopy(t *testing.T) {
-	for name, injectFault := range map[string]func(*testNode){"lagging": keepDisk, "empty": wipeMachine} {
-		t.Run(name, func(t *testing.T) {
-			c := newCheckpointedCluster(t, 3, 1)
-			c.isLoadStopped = true
-			c.runFor(time.Second)
-			expected := c.getNode(3).machines[0].state
-			c.disableRetainedLogs()
-			c.getNode(3).crash()
-			c.isLoadStopped = false
-			c.runFor(2 * time.Minute) // truncates the other logs beyond that of node 3
-			c.restartAfter(deleteRows, 1, 2)
-			c.restartAfter(injectFault, 3)
-			c.runFor(5 * time.Second)
-			c.requireStoppedForDataLoss()
-			c.acceptDataLoss()
-			if name == "lagging" {
-				require.Equal(t, expected.digest, c.shards[0].digests[expected.index])
-			}
-		})
-	}
-}
-
 // Until node 3 hears from the new node 1, it accepts the delayed appends of the old one.
 func TestEmptiedReplicaWaitsUntilEarlierIncarnationsAreRevoked(t *testing.T) {
 	c := newTestCluster(t, 1, 3, 1)

@@ -205,7 +205,7 @@ func (n *testNode) checkAdmissions() {
 		}
 		n.admittedReplicas[shard] = r
 		witnesses := &r.recovery.witnesses
-		if slices.ContainsFunc(witnesses.listAwaitedNodes(), func(node model.NodeID) bool { return !n.override.isLost(node) }) && !witnesses.isOnlyLearner() {
+		if len(witnesses.listAwaitedNodes()) > 0 && !witnesses.isOnlyLearner() {
 			isCurrent := previous != nil && previous.log.memory.getLastPosition() == r.log.memory.getLastPosition() && previous.log.getTerm() <= r.log.getTerm()
 			n.machines[shard].checkInvariant(isCurrent, "a voter with an old disk joined without all reports")
 		}

@@ -20,9 +20,7 @@ type peer struct {
 	report         *report // the latest answer to a query of this replica's incarnation
 	// conflictExpiryTick is in the future while the peer is known to have another history.
 	conflictExpiryTick int
-	// isUndone means that, at the peer's last message, this replica's branches excluded its log, and not the reverse, and it had no leader.
-	isUndone  bool
-	heldToken heldToken
+	heldToken          heldToken
 }
 
 // peerSet sends a replica's messages, and keeps those of different incarnations apart.
@@ -40,11 +38,6 @@ type peerSet struct {
 	silences    []silence
 	// urgentIndex is that of the last entry of the last expedited append, or 0. It affects only latency.
 	urgentIndex uint64
-	// disputeExpiryTick is in the future while a survivor disputes the forced quorum of this group.
-	disputeExpiryTick int
-	// supersedingNode, unless 0, has shown a log that supersedes this replica's; see logSummary.supersedesLog.
-	supersedingNode model.NodeID
-	removal         unconfirmedRemoval
 	// isClosed drops the acknowledgments that still wait for a sync, because their entries are destroyed.
 	isClosed bool
 }
@@ -91,9 +84,12 @@ func (p *peerSet) revokeCookies() {
 }
 
 func (p *peerSet) sendQuery(remote *peer) {
+	if p.state.isStartingGeneration() {
+		return
+	}
 	remote.nextQueryTick = p.env.tickCount + 1
 	p.env.sendMessage(remote.node, p.state.shard,
-		&query{Incarnation: p.incarnation, Round: p.round, History: p.history.getHistoryClaim(), Membership: p.removal.getNewestMembership()})
+		&query{Incarnation: p.incarnation, Round: p.round, History: p.history.getHistoryClaim(), Membership: p.state.newestMembership})
 }
 
 func (p *peerSet) sendQueryOncePerTick(remote *peer) {

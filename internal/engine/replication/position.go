@@ -1,9 +1,13 @@
 package replication
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/edgechase/edgechase/internal/engine/replication/generation"
 )
 
 // position identifies a log entry.
@@ -30,5 +34,11 @@ func selectLaterPosition(left, right position) position {
 
 // isBehind reports whether a log that ends at left is less up to date than one that ends at right.
 func isBehind(left, right position) bool {
-	return left.Term < right.Term || left.Term == right.Term && left.Index < right.Index
+	return generation.IsBehind(generation.Position(left), generation.Position(right))
+}
+
+func compareEntryTerm(entry raftpb.Entry, term uint64) int { return cmp.Compare(entry.Term, term) }
+
+func containsPosition(entries []raftpb.Entry, expected position) bool {
+	return slices.ContainsFunc(entries, func(entry raftpb.Entry) bool { return getEntryPosition(&entry) == expected })
 }

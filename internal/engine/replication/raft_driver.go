@@ -100,10 +100,6 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 	isAdmitted := true
 	switch message.Type {
 	case raftpb.MsgAppResp:
-		if d.log.isForeignAcknowledgment(message) {
-			d.peers.sendQueryOncePerTick(d.peers.get(model.NodeID(message.From))) // shows the conflict to both
-			return
-		}
 		isAdmitted = !d.log.isExcludedFromQuorum(message)
 		d.returnCredit(message, received.Receipt)
 		if stream := d.findSearchingStream(message); stream != nil && isAdmitted {
@@ -237,7 +233,6 @@ func (d *raftDriver) handleStorageAppend(message *raftpb.Message, hasNewVote boo
 // is told at once that entries are stable, so it applies those that a quorum of other replicas holds.
 func (d *raftDriver) scheduleResponses(responses []raftpb.Message) {
 	for index := range responses {
-		d.log.addAcknowledgedTerm(&responses[index])
 		switch response := &responses[index]; {
 		case response.Type == raftpb.MsgStorageAppendResp:
 			d.raft.Step(response)

@@ -30,15 +30,9 @@ func (r *reconfiguration) proposeNextStep() {
 		return
 	}
 	next := r.log.membership
-	if r.planDesiredChange(&next) || planLearnerChange(&next) || r.planVoterChange(&next) || r.predatesBranch(&next) {
+	if r.planDesiredChange(&next) || planLearnerChange(&next) || r.planVoterChange(&next) {
 		r.barrierIndex = r.proposals.submitMembership(new(next))
 	}
-}
-
-// predatesBranch reports whether current must be committed again, to supersede the undone memberships that former members still know.
-func (r *reconfiguration) predatesBranch(current *membership) bool {
-	branchTerm := r.log.state.branches.getLastTerm()
-	return current.Position.Term < branchTerm && branchTerm <= r.log.getTerm()
 }
 
 func (r *reconfiguration) planDesiredChange(next *membership) (isChanged bool) {

@@ -1,6 +1,10 @@
 package replication
 
-import "github.com/edgechase/edgechase/internal/base/model"
+import "errors"
+
+// ErrDataLost tells an operator what ReplicaStatus.IsDataLost means.
+var ErrDataLost = errors.New("too many replicas have lost committed data; restore their data directories, " +
+	`check that cluster.yaml is current, or run "edgechase recover"`)
 
 // recoveryPhase only advances, one step at a time:
 //
@@ -26,7 +30,6 @@ type recovery struct {
 	env        *environment
 	log        *replicaLog
 	witnesses  witnessSet
-	override   *Override
 	registry   ShardRegistry
 	history    historyKeeper
 	onAdmitted func(hasLeader bool)
@@ -71,7 +74,7 @@ func (r *recovery) isDataLost() bool { return r.refusedTicks >= r.env.electionTi
 // canCampaign delays a group's first election until all its voters have durably joined. A voter
 // without any state in a group with entries has therefore lost its disk, and is not merely late.
 func (r *recovery) canCampaign() bool {
-	return r.phase == recoveryComplete && !r.witnesses.peers.isSuspended() && (!r.log.isEmpty() || r.isDurablyComplete() && r.witnesses.haveVotersRecovered())
+	return r.phase == recoveryComplete && !r.env.isSuspended() && (!r.log.isEmpty() || r.isDurablyComplete() && r.witnesses.haveVotersRecovered())
 }
 
 // canVoteFor reports whether a candidate whose log ends at last holds all that this replica may have lost.
@@ -83,6 +86,15 @@ func (r *recovery) start() {
 	r.registerShard()
 	r.witnesses.queryAll()
 	r.evaluateReports()
+}
+
+// restart keeps only the dependencies, and the evidence of an old disk.
+func (r *recovery) restart() {
+	r.witnesses.isGroupFound = false
+	*r = recovery{
+		env: r.env, log: r.log, witnesses: r.witnesses, registry: r.registry, history: r.history, onAdmitted: r.onAdmitted,
+		hasTokenMismatch: r.hasTokenMismatch && r.phase != recoveryComplete,
+	}
 }
 
 // registerShard waits for a commit, because until then a crash can leave a new group empty again.
@@ -137,11 +149,7 @@ func (r *recovery) logTokenMismatch(token *restartToken) {
 
 func (r *recovery) evaluateReports() {
 	r.isUncreated = false
-	if r.witnesses.isBlockedByRemoval() {
-		r.isRefused = false // the survey would be of a group that has probably moved
-		return
-	}
-	if r.phase == recoveryComplete || !r.witnesses.isRoundComplete() {
+	if r.phase == recoveryComplete || r.log.state.seal != 0 || !r.witnesses.isRoundComplete() {
 		return
 	}
 	reports := r.witnesses.buildSurvey()
@@ -152,16 +160,10 @@ func (r *recovery) evaluateReports() {
 		return
 	}
 	if r.awaitsLaterReports(reports) {
-		r.isRefused = r.hasRecordedLoss(reports) && !r.override.AcceptDataLoss
+		r.isRefused = r.hasRecordedLoss(reports)
 		return
 	}
-	learner := r.selectLearner(reports)
-	if learner == r.env.self {
-		reports.logs = append(reports.logs, reports.bestLearner)
-	}
-	mayLoseCommits := r.hasRecordedLoss(reports) || r.lacksCommit(reports)
-	forcesQuorum := learner == r.env.self || r.needsForcedQuorum(reports)
-	r.isRefused = mayLoseCommits && !r.override.AcceptDataLoss || learner != 0 && learner != r.env.self
+	r.isRefused = r.hasRecordedLoss(reports) || r.lacksCommit(reports)
 	switch {
 	case r.isRefused:
 	case r.phase == recoveryCatchingUp:
@@ -171,57 +173,20 @@ func (r *recovery) evaluateReports() {
 			r.target = best
 		}
 		r.checkCatchUp()
-	case r.witnesses.peers.isSuspendedByConflict(), reports.isEmpty() && r.env.tickCount < r.creationTick, r.pollObservers(reports):
+	case r.env.isSuspended(), reports.isEmpty() && r.env.tickCount < r.creationTick, r.pollObservers(reports):
 	case r.log.isEmpty() && (!reports.isEmpty() || r.log.hasData()) && !r.env.history.BindCluster(r.log.state.history.Cluster):
 	case reports.isEmpty() && !r.log.state.history.isSet():
-		if r.isUncreated = !r.mayCreate && !mayLoseCommits; !r.isUncreated {
+		if r.isUncreated = !r.mayCreate; !r.isUncreated {
 			r.history.proposeHistory()
 		}
-	case !forcesQuorum && r.awaitsForcedQuorum(reports):
-	case (mayLoseCommits || forcesQuorum || r.witnesses.skipsWitness()) && !r.witnesses.hasProposedBranch():
-		r.proposeBranch(reports, mayLoseCommits || forcesQuorum)
 	default:
-		if mayLoseCommits {
-			r.env.context.Logger.Warn("accepted a loss of data; acknowledged commits may be undone",
-				"shard", r.log.state.shard, "starts_empty", reports.isEmpty())
-		}
-		r.startCatchingUp(reports, forcesQuorum)
+		r.startCatchingUp(reports)
 	}
 }
 
 // hasRecordedLoss reports whether commits may be lost for a reason other than lacksCommit.
 func (r *recovery) hasRecordedLoss(reports *survey) bool {
-	return reports.isInLostQuorum(r.env.self) || reports.isEmpty() && r.registry.Contains(r.log.state.shard) ||
-		r.witnesses.peers.removal.isPending()
-}
-
-// lacksQuorum reports whether an override applies to a group that cannot commit. Voters without entries follow
-// the membership that AcceptDataLoss dismisses until a committed branch replaces it, so they complete no quorum.
-func (r *recovery) lacksQuorum(reports *survey) bool {
-	dismissesMembership := r.override.AcceptDataLoss && r.witnesses.peers.removal.isPending()
-	return r.override.lacksQuorum(reports) || dismissesMembership && !hasQuorum(reports.voters, reports.hasEntries)
-}
-
-func (r *recovery) needsForcedQuorum(reports *survey) bool {
-	return (r.lacksQuorum(reports) || r.override.ForceQuorum && r.witnesses.lacksPendingQuorum()) && reports.findBestLog().node == r.env.self
-}
-
-// awaitsForcedQuorum reports whether the group cannot commit until its best log forces a quorum. The other survivors
-// do not join before that, because one of them has the best log if a restart drops that replica's unsynced entries.
-func (r *recovery) awaitsForcedQuorum(reports *survey) bool {
-	return r.override.ForceQuorum && !reports.isEmpty() && !hasQuorum(reports.voters, r.witnesses.canJoin)
-}
-
-// selectLearner returns the learner that is to force a quorum, because the override would otherwise continue from an older log, or 0.
-func (r *recovery) selectLearner(reports *survey) model.NodeID {
-	if r.phase != recoveryCollecting || !isBehind(reports.findBestLog().last, reports.bestLearner.last) {
-		return 0
-	}
-	hasLostCommits := reports.isEmpty() || hasQuorum(reports.voters, reports.hasLostEntries) || r.isBehindCommit(reports)
-	if r.lacksQuorum(reports) || r.override.AcceptDataLoss && hasLostCommits && !reports.hasLeader {
-		return reports.bestLearner.node
-	}
-	return 0
+	return reports.isInLostQuorum(r.env.self) || reports.isEmpty() && r.registry.Contains(r.log.state.shard)
 }
 
 func (r *recovery) startCollecting(reports *survey) {
@@ -233,39 +198,25 @@ func (r *recovery) startCollecting(reports *survey) {
 }
 
 // startCatchingUp admits the replica to its group, without a vote in the highest reported term.
-func (r *recovery) startCatchingUp(reports *survey, forcesQuorum bool) {
+func (r *recovery) startCatchingUp(reports *survey) {
 	r.advancePhase(recoveryCatchingUp)
-	r.witnesses.peers.removal.dismissMembership()
 	state := r.log.state
 	if r.witnesses.findMatchingToken() != nil && len(r.witnesses.listAwaitedNodes()) > 0 {
 		r.env.stats.RestartTokensUsed++
 	}
 	r.target, r.witnesses.isGroupFound = reports.findBestLog().last, true
-	state.raiseTerm(max(reports.term, r.witnesses.branch.Term))
+	state.raiseTerm(reports.term)
 	if r.witnesses.isOnlyLearner() {
 		state.clearLoss() // no commit depends on a learner's acknowledgments
-	} else if reports.isEmpty() {
-		r.startEmpty()
+	} else {
+		r.history.verifyGeneration()
 	}
 	r.log.discardUnusableEntries()
-	if forcesQuorum {
-		r.override.forceQuorum(r.env.self, r.log)
-		r.env.context.Logger.Warn("forced a quorum; acknowledged commits may be lost",
-			"shard", state.shard, "index", r.log.getCommitIndex())
-	}
 	state.hardState.Vote = uint64(r.env.self) // never counted: a campaign starts a new term
 	state.save()
 	r.admissionSync = r.env.syncs.requestSync()
 	r.checkCatchUp()
 	r.onAdmitted(reports.hasLeader)
-}
-
-// startEmpty places the empty state at the index of the newest membership. That is the initial position, unless
-// Override.AcceptDataLoss restarts a shard that had moved, whose voters the initial membership may not name.
-// No entry has the initial term, so no log with the earlier rows matches that position.
-func (r *recovery) startEmpty() {
-	newest := r.log.state.newestMembership
-	r.log.moveTo(position{Term: getInitialPosition().Term, Index: newest.Position.Index}, newest)
 }
 
 // checkCatchUp must follow every change to the log.

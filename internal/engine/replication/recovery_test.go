@@ -138,34 +138,3 @@ func TestPowerLossOfAllNodes(t *testing.T) {
 		c.requireConvergence()
 	}
 }
-
-func TestOverrideSkipsALostWitness(t *testing.T) {
-	c := newSettledCluster(t, 1, 3, 3)
-	c.getNode(1).crash()
-	restarted := c.getNode(2)
-	restarted.override = Override{LostNodes: []model.NodeID{1}, ForceQuorum: true}
-	restarted.restartWithDisk(restarted.disk)
-	c.waitUntil(2*time.Second, c.areAllShardsServing)
-	require.Len(t, restarted.getFirstStatus().Voters, 3, "ForceQuorum changed a shard that has a quorum")
-}
-
-func TestOverrideForcesAQuorum(t *testing.T) {
-	c := newSettledCluster(t, 1, 3, 3)
-	c.requireConvergence()
-	c.getNode(1).crash()
-	c.getNode(3).crash()
-	survivor := c.getNode(2)
-	survivor.override = Override{LostNodes: []model.NodeID{1, 3}, ForceQuorum: true}
-	survivor.restartWithDisk(survivor.disk)
-	c.waitUntil(2*time.Second, c.areAllShardsServing)
-
-	c.getNode(1).restartWithDisk(newTestDisk())
-	c.getNode(3).restartWithDisk(newTestDisk())
-	c.moveAllShards(1, 2, 3)
-	c.requireConvergence()
-}
-
-func TestInvalidOverrideIsRefused(t *testing.T) {
-	require.Error(t, (&Override{LostNodes: []model.NodeID{1}}).validate(1))
-	require.Error(t, (&Override{ForceQuorum: true}).validate(1))
-}

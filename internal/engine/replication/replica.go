@@ -14,8 +14,8 @@ import (
 // replicaPhase says whether a replica takes part in Raft, which it does only while running.
 // Any phase can be followed by closed.
 //
-//	querying ──> running <──> installing
-//	                └──> stopped
+//	querying <──> running <──> installing
+//	                 └──> stopped
 type replicaPhase uint8
 
 const (
@@ -30,7 +30,6 @@ const (
 type replica struct {
 	env             *environment
 	replicas        *replicaSet
-	override        *Override
 	history         historyKeeper
 	learnMembership func(committed *membership) // may close the replica
 
@@ -67,14 +66,13 @@ type replicaDependencies struct {
 
 func newReplica(given replicaDependencies) *replica {
 	env := given.env
-	r := &replica{env: env, replicas: given.replicas, override: new(given.options.Override), learnMembership: given.learnMembership}
+	r := &replica{env: env, replicas: given.replicas, learnMembership: given.learnMembership}
 	r.history = given.history
 	log, peers := &r.log, &r.peers
 	r.raft = raftnode.New(env.self, raftStorage{log}, r.markTouched)
 	r.log = replicaLog{state: given.state, retained: given.retained}
 	given.retained.Attach(log)
 	r.peers = peerSet{env: env, history: given.history, state: given.state, incarnation: env.generateID(), round: roundRevoke}
-	r.peers.removal = unconfirmedRemoval{log: log}
 	r.driver = raftDriver{
 		env: env, raft: r.raft, log: log, peers: peers, applier: &r.applier, election: &r.election, recovery: &r.recovery,
 		snapshots: &r.sender, getCopyProgress: r.getCopyProgress, learnMembership: given.learnMembership, earlierLeases: leaseBound{env: env},
@@ -85,8 +83,8 @@ func newReplica(given replicaDependencies) *replica {
 		getDamage: r.applier.getDamage, flush: r.driver.flush,
 	}
 	r.recovery = recovery{
-		env: env, log: log, witnesses: witnessSet{env: env, log: log, peers: peers, override: r.override},
-		override: r.override, registry: given.options.Registry, onAdmitted: r.joinGroup, history: given.history,
+		env: env, log: log, witnesses: witnessSet{env: env, log: log, peers: peers},
+		registry: given.options.Registry, onAdmitted: r.joinGroup, history: given.history,
 	}
 	r.checkpointer = checkpointer{env: env, log: log, applier: &r.applier}
 	r.sender = snapshotSender{env: env, driver: &r.driver, scheduler: given.snapshots}
@@ -123,8 +121,8 @@ func (r *replica) joinGroup(hasLeader bool) {
 	r.changePhase(replicaQuerying, replicaRunning)
 	r.env.history.MarkActive()
 	r.driver.start()
-	if r.applier.hasRows && r.checkpointer.durable != r.log.applied { // see recovery.startEmpty
-		r.checkpointer.startCheckpoint()
+	if replay := r.applier.replay; replay != nil { // see restartRecovery
+		replay.scheduleStep()
 	}
 	if !hasLeader && r.log.membership.getCampaignRank(r.env.self) == 0 && r.applier.getDamage() == storage.DamageNone {
 		r.election.expireLeader()
@@ -183,7 +181,6 @@ func (r *replica) finishInstall(received *checkpoint) {
 		return
 	}
 	r.log.moveTo(received.applied, received.membership)
-	r.peers.adoptBranches(received.branches)
 	r.log.discardUnusableEntries()
 	r.recovery.checkCatchUp()
 	r.driver.start()
@@ -199,6 +196,19 @@ func (r *replica) stopIfRecovered() (isStopped bool) {
 	r.stopRaft()
 	r.receiver.abort()
 	return true
+}
+
+// restartRecovery leaves the group as a restart of the node would, but keeps the log and the state machine. It must not interrupt an installation.
+func (r *replica) restartRecovery() {
+	if r.phase == replicaRunning {
+		r.changePhase(replicaRunning, replicaQuerying)
+		r.stopRaft()
+		r.receiver.abort()
+	}
+	if r.phase == replicaQuerying {
+		r.peers.incarnation, r.peers.round, r.peers.known = r.env.generateID(), roundRevoke, nil
+		r.recovery.restart()
+	}
 }
 
 // stopRaft also ends the exports, which must not outlast the rows.
@@ -230,10 +240,6 @@ func (r *replica) runTick() {
 	r.receiver.runTick()
 	r.history.publishHistory()
 	r.recovery.runTick()
-	r.requestRemovalConfirmation()
-	if !isRecovering(r) && !r.log.isEmpty() {
-		*r.override = Override{}
-	}
 	r.issuer.sendRequests()
 	r.applier.logDamageChange()
 	r.applier.endBatch()
@@ -256,10 +262,7 @@ func (r *replica) runTick() {
 		return
 	}
 	leader.runTick()
-	r.announceBranchesInTurn(leader)
-	if r.override.AcceptDataLoss && leader.isEveryCopyLost(r.override) {
-		r.continueFromBestRows(leader)
-	}
+	r.announceRecoveryInTurn(leader)
 }
 
 // answerQuery completes the answer to a query from node.
@@ -275,8 +278,7 @@ func (r *replica) answerQuery(node model.NodeID, answer *report) {
 	answer.HasRevoked = r.recovery.phase != recoveryRevoking || r.recovery.witnesses.isRoundComplete()
 	answer.IsLeader = r.driver.leadership != nil
 	answer.Last = r.log.memory.getLastPosition()
-	answer.Membership = r.peers.removal.getNewestMembership()
-	answer.Pending = r.listReportedMemberships(node)
+	answer.Pending = r.log.pendingMemberships
 	answer.RestartToken = r.findValidToken(sender)
 }
 
@@ -285,11 +287,8 @@ func (r *replica) handleReport(sender *peer, message *report) {
 		return
 	}
 	r.driver.flush()
-	if r.phase == replicaClosed || !r.history.admitReport(sender, message) {
-		return
-	}
-	r.history.learnPeerMembership(&message.History, &message.Membership)
-	if r.phase == replicaClosed {
+	// The adoption of a generation can close the replica, or give it another incarnation.
+	if r.phase == replicaClosed || !r.history.admitReport(sender, message) || r.phase == replicaClosed || message.QueryIncarnation != r.peers.incarnation {
 		return
 	}
 	if sender.incarnation != message.Incarnation {
@@ -316,7 +315,7 @@ func (r *replica) replaceIncarnation(remote *peer, incarnation uint64) {
 
 func (r *replica) handleLinkReset(node model.NodeID) {
 	if r.driver.leadership != nil {
-		r.announceBranches(node)
+		r.announceRecovery(node)
 	}
 	remote := r.peers.find(node)
 	if remote == nil {

@@ -41,7 +41,7 @@ type replicaLog struct {
 
 // GetEntries implements retention.Memory.
 func (l *replicaLog) GetEntries() (history uint64, entries storage.LogRange) {
-	return computeWatermarkKey(l.state.history, nil), storage.LogRange{Base: storage.LogPosition(l.memory.base), Entries: l.memory.entries}
+	return l.state.history.Shard, storage.LogRange{Base: storage.LogPosition(l.memory.base), Entries: l.memory.entries}
 }
 
 func (l *replicaLog) getTerm() uint64 { return l.state.hardState.Term }
@@ -59,27 +59,6 @@ func (l *replicaLog) contradictsCommit(other position) bool {
 		return other.Term < own.Term
 	}
 	return other.Index >= l.memory.base.Index && !l.memory.hasPosition(other)
-}
-
-// contradictsMembership requires that committed is newer than state.newestMembership, so that no truncation has dropped its entry.
-func (l *replicaLog) contradictsMembership(committed *membership) bool {
-	return committed.Position.Index <= l.getCommitIndex() && !l.memory.hasPosition(committed.Position) || l.contradictsCommit(committed.Position)
-}
-
-// addAcknowledgedTerm lets the leader check an acknowledgment. The library acknowledges its
-// commit index without comparing any entry, but an Override may have undone that commit.
-func (l *replicaLog) addAcknowledgedTerm(response *raftpb.Message) {
-	if response.Type == raftpb.MsgAppResp && !response.Reject {
-		if term, _ := l.memory.getTerm(response.Index); term != response.Term {
-			response.LogTerm = term
-		}
-	}
-}
-
-// isForeignAcknowledgment reports whether response acknowledges an entry that this log lacks. One before memory.base is left to a logSearch.
-func (l *replicaLog) isForeignAcknowledgment(response *raftpb.Message) bool {
-	return response.LogTerm != 0 && !response.Reject && response.Term == l.getTerm() && response.Index >= l.memory.base.Index &&
-		!l.memory.hasPosition(position{Term: response.LogTerm, Index: response.Index})
 }
 
 func (l *replicaLog) isEmpty() bool { return l.memory.getLastPosition() == getInitialPosition() }

@@ -54,12 +54,6 @@ func newClusterWithRetainedLog(t *testing.T) *testCluster {
 	return c
 }
 
-func (c *testCluster) disableRetainedLogs() {
-	for _, node := range c.nodes {
-		node.disk.retained.IsNearlyFull = true
-	}
-}
-
 func (c *testCluster) requireCatchUp(expectedSnapshotCount int) {
 	c.t.Helper()
 	c.requireConvergence()

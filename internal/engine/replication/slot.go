@@ -37,7 +37,7 @@ func (s *slot) load() error {
 		shard: s.shard, log: s.options.Log, syncs: &s.env.syncs,
 		newestMembership: s.getInitialMembership(), truncated: getInitialPosition(), lost: getUnknownPosition(),
 	}
-	if err := s.state.load(encoded); err != nil {
+	if err := s.state.load(encoded, entries); err != nil {
 		return fmt.Errorf("decode log state: %w", err)
 	}
 	s.retained = retention.NewLog(retention.Options{
@@ -74,13 +74,12 @@ func (s *slot) openReplica(entries []raftpb.Entry) error {
 		return conflict
 	}
 	s.recordOwnFingerprint(entries, metadata)
-	if conflict := s.state.loadBranches(&stored, entries); conflict != nil {
-		return conflict
-	}
-	if stored.membership.isNewerThan(&s.state.newestMembership) {
+	isSuperseded := s.state.isSupersededCheckpoint(&stored)
+	if !isSuperseded && stored.membership.isNewerThan(&s.state.newestMembership) {
 		s.state.newestMembership = stored.membership
 	}
-	hasRows := err == nil && s.rows.GetDamage() != storage.DamageTotal
+	hasRows := err == nil && s.rows.GetDamage() != storage.DamageTotal &&
+		(!isSuperseded || stored.applied == s.state.truncated || containsPosition(entries, stored.applied))
 	if !s.isMember() {
 		s.retained.Detach()
 		if err == nil && (metadata != nil || !hasRows || len(entries) > 0 || s.state.refersToEntries()) {
@@ -96,10 +95,9 @@ func (s *slot) openReplica(entries []raftpb.Entry) error {
 	return errors.Join(err, s.replica.open(&stored, entries, hasRows))
 }
 
-// destroyReplica removes the rows and entries of a former member. The durable
+// destroyReplica removes the rows and entries of a former member, or of a superseded generation. The durable
 // state remains, so that the slot can tell others about the newest membership.
 func (s *slot) destroyReplica() {
-	assertInvariant(!s.isMember(), "only a committed removal destroys a replica")
 	if r := s.replica; r != nil {
 		r.close()
 		s.replica = nil
@@ -119,6 +117,7 @@ func (s *slot) learnMembership(committed *membership) {
 	s.state.newestMembership = *committed
 	s.state.save()
 	if s.replica != nil && !s.isMember() {
+		s.state.clearSeal()
 		s.env.context.Logger.Debug("replica removed", "shard", s.shard)
 		s.destroyReplica()
 	}
@@ -128,33 +127,33 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 	if s.replica != nil {
 		s.replica.driver.flush()
 	}
-	isConflict := s.reconcileHistory(message.History, &message.Membership) || s.reconcileFork(from, &message.History, &message.Membership)
-	if s.replica != nil {
-		s.recordClaim(s.replica.peers.get(from), &message.History, isConflict)
+	if s.state.isStartingGeneration() {
+		return
 	}
-	if !isConflict {
-		s.learnPeerMembership(&message.History, &message.Membership)
+	relation := s.reconcileClaim(&message.History, &message.Membership)
+	isConflict := relation == relationConflict
+	if s.replica != nil {
+		s.recordConflict(s.replica.peers.get(from), isConflict)
 	}
 	if s.replica == nil && s.isMember() && !s.isDestroying {
 		if err := s.openReplica(nil); err != nil {
 			s.env.context.Logger.Error("cannot load the checkpoint", "shard", s.shard, "error", err)
 		}
 	}
-	if !isConflict {
-		s.mergeBranches(&message.History)
-		if s.replica != nil && s.replica.withholdsReport(from) {
-			return
-		}
+	if relation == relationOutdated {
+		s.announceGeneration(from)
 	}
-	watermarkKey := message.History.computeWatermarkKey()
+	// Without the report of a sealed voter, no restarted one continues its generation.
+	if !isConflict && (relation != relationSame || s.replica != nil && s.state.seal != 0) {
+		return
+	}
 	answer := report{
 		QueryIncarnation: message.Incarnation, QueryRound: message.Round,
 		Term: s.state.hardState.Term, Lost: s.state.lost, Membership: s.state.newestMembership,
 		IsCreated: s.options.Registry.Contains(s.shard),
 		History:   s.getHistoryClaim(), ClusterHistory: s.env.history.GetCluster(), IsConflict: isConflict,
-		Watermark: s.env.history.GetWatermark(s.shard, watermarkKey),
+		Watermark: s.env.history.GetWatermark(s.shard, computeWatermarkKey(message.History.ID, &message.History.Generation)),
 	}
-	answer.Watermark.History = watermarkKey // also if there is none
 	if s.replica != nil && !isConflict {
 		s.replica.answerQuery(from, &answer)
 	}
@@ -166,6 +165,6 @@ func (s *slot) handleLinkReset(node model.NodeID) {
 		s.replica.handleLinkReset(node)
 	} else if newest := &s.state.newestMembership; !newest.isInitial() && newest.hasMember(node) && node != s.env.self {
 		// If all members have lost their disks, only former members know where the shard belongs.
-		s.env.sendMessage(node, s.shard, &query{History: s.getHistoryClaim(), Membership: *newest})
+		s.announceGeneration(node)
 	}
 }

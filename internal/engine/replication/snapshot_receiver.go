@@ -94,13 +94,6 @@ func (r *snapshotReceiver) openImport(incoming *incomingSnapshot) (isOpen bool) 
 	return r.isActive()
 }
 
-// installEmpty installs a snapshot without rows.
-func (r *snapshotReceiver) installEmpty(empty *checkpoint) {
-	if r.openImport(&incomingSnapshot{metadata: encodeCheckpoint(empty)}) {
-		r.install(r.current)
-	}
-}
-
 func (r *snapshotReceiver) sendReply(incoming *incomingSnapshot, isAccepted bool) {
 	context := r.env.context
 	r.env.sendMessage(incoming.sender, r.shard, &snapshotReply{

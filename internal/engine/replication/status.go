@@ -46,10 +46,12 @@ type ReplicaStatus struct {
 	IsRecovering bool `json:"recovering"`
 	// IsVoter follows the newest known membership, which a recovering replica may not have applied.
 	IsVoter bool `json:"voter"`
-	// AwaitedNodes are the nodes whose reports a recovering replica lacks, or that must confirm its removal.
+	// AwaitedNodes are the nodes whose reports a recovering replica lacks.
 	AwaitedNodes []model.NodeID `json:"awaited_nodes,omitempty"`
-	// IsRemovalUnconfirmed means that AwaitedNodes must confirm a removal, which Override.LostNodes alone does not skip.
-	IsRemovalUnconfirmed bool `json:"removal_unconfirmed,omitempty"`
+	// IsSealed means that the replica stays out of its group until a recovery has begun a later generation.
+	IsSealed bool `json:"sealed,omitempty"`
+	// Generation is 0 unless the shard has been recovered.
+	Generation uint64 `json:"generation,omitempty"`
 	// IsDamaged is set from the discovery of damage to the replica's rows or log until a peer has replaced the data.
 	IsDamaged bool `json:"damaged"`
 	// IsDataLost means that the replica keeps its shard stopped, for the reason in ErrDataLost or ErrHistoryConflict.
@@ -93,6 +95,7 @@ func buildStatus(r *replica) ReplicaStatus {
 		IsRecovering: isRecovering(r), IsDamaged: isDamaged(r), IsDataLost: isDataLost(r), ConflictingNodes: listConflictingNodes(r),
 		IsVoter: slices.Contains(r.log.state.newestMembership.Voters, r.env.self), IsCritical: isCritical(r), AbsentVoter: r.peers.absentVoter,
 		IsAbsent: r.peers.absentVoter == r.env.self && r.election.leader != 0, IsDiskBlocked: r.env.syncs.isStalled(),
+		IsSealed: r.log.state.seal != 0, Generation: r.log.state.generation.Number,
 	}
 	if leader := r.driver.leadership; leader != nil {
 		followers := &leader.followers
@@ -101,9 +104,7 @@ func buildStatus(r *replica) ReplicaStatus {
 		status.SnapshotNodes = followers.selectNodes(members.listMembers(), func(f *follower) bool { return f.isBehindLog })
 		status.SlowNodes = followers.selectNodes(members.Voters, (*follower).isSlow)
 	}
-	if removal := r.peers.removal.findMembership(); removal != nil {
-		status.AwaitedNodes, status.IsRemovalUnconfirmed = removeNode(removal.Voters, r.env.self), true
-	} else if r.phase == replicaQuerying {
+	if r.phase == replicaQuerying && !status.IsSealed {
 		status.AwaitedNodes = r.recovery.witnesses.listAwaitedNodes()
 	}
 	return status
@@ -117,7 +118,7 @@ func isDamaged(r *replica) bool {
 
 func isDataLost(r *replica) bool {
 	return r.recovery.isDataLost() || listConflictingNodes(r) != nil ||
-		r.driver.leadership != nil && r.driver.leadership.isEveryCopyLost(r.override)
+		r.driver.leadership != nil && r.driver.leadership.isEveryCopyLost()
 }
 
 func getRole(r *replica) Role {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/generation"
 )
 
 // This file defines every byte that the package stores. No peer message uses these types, so the
@@ -14,8 +15,8 @@ import (
 
 // A version is the first byte of the encoding.
 const (
-	stateVersion      = 5 // version 1 ends after newestMembership, 2 before history, 3 before fingerprints, and 4 before branches
-	checkpointVersion = 3 // version 1 ends before history, and 2 before branches
+	stateVersion      = 6 // version 1 ends after newestMembership, 2 before history, 3 before fingerprints, 4 before branches, and 5 before generation
+	checkpointVersion = 4 // version 1 ends before history, 2 before branches, and 3 before generation
 
 	firstFingerprintVersion = 4
 )
@@ -43,12 +44,42 @@ func (m *storedMembership) Code(c *codec.Codec) {
 	}
 }
 
-func codeStoredBranches(c *codec.Codec, branches *branchList) {
-	codec.Slice(c, (*[]branch)(branches), func(c *codec.Codec, value *branch) {
-		codec.Fixed64(c, &value.ID)
-		codec.Int(c, &value.Term)
-		(*storedPosition)(&value.Base).Code(c)
-	})
+type storedGeneration generation.Generation
+
+func (g *storedGeneration) Code(c *codec.Codec) {
+	codec.Int(c, &g.Number)
+	codec.Fixed64(c, &g.ID)
+	codec.Fixed64(c, &g.Parent)
+	codec.Int(c, &g.FirstTerm)
+	codec.Slice(c, (*[]generation.Position)(&g.Base), func(c *codec.Codec, end *generation.Position) { (*storedPosition)(end).Code(c) })
+	codec.Int(c, &g.HighestNode)
+	codec.Bool(c, &g.AcceptsLoss)
+	codec.Bool(c, &g.IsUnverified)
+}
+
+// storedBranch marks where an --unsafe flag of an earlier release has continued a log. base is zero until an entry of the branch is committed.
+type storedBranch struct {
+	id, term uint64
+	base     storedPosition
+}
+
+func (b *storedBranch) Code(c *codec.Codec) {
+	codec.Fixed64(c, &b.id)
+	codec.Int(c, &b.term)
+	b.base.Code(c)
+}
+
+// convertBranches returns the generation of data from an earlier release whose entries and membership end in lastTerm.
+// A later branch without a base was only proposed. The sum of the IDs was part of the key of the watermarks.
+func convertBranches(branches []storedBranch, lastTerm uint64) generation.Generation {
+	result := generation.Generation{IsUnverified: true}
+	for _, used := range branches {
+		if used.term <= lastTerm || used.base != (storedPosition{}) {
+			result.Number, result.FirstTerm, result.Base = used.term, used.term, generation.TermEnds{generation.Position(used.base)}
+			result.Parent, result.ID = result.ID, result.ID+used.id
+		}
+	}
+	return result
 }
 
 // storedState is a durableState in storage.Log, which itself keeps the position of a partial loss.
@@ -60,8 +91,11 @@ type storedState struct {
 	isLossUnknown      bool
 	history            storedHistory
 	fingerprints       []upgradeFingerprint
-	branches           branchList
+	branches           []storedBranch
 	termEnds           []position
+	generation         storedGeneration
+	seal               uint64
+	candidates         []model.NodeID
 }
 
 func (s *storedState) Code(c *codec.Codec) {
@@ -84,8 +118,13 @@ func (s *storedState) Code(c *codec.Codec) {
 		})
 	}
 	if s.version >= 5 {
-		codeStoredBranches(c, &s.branches)
+		codec.Slice(c, &s.branches, codec.Struct)
 		codec.Slice(c, &s.termEnds, func(c *codec.Codec, value *position) { (*storedPosition)(value).Code(c) })
+	}
+	if s.version >= 6 {
+		s.generation.Code(c)
+		codec.Int(c, &s.seal)
+		codec.Slice(c, &s.candidates, codec.Int[model.NodeID])
 	}
 }
 
@@ -96,11 +135,12 @@ func encodeStateVersion(state *durableState, version uint8) []byte {
 		version: version, term: state.hardState.Term, vote: state.hardState.Vote, commit: state.hardState.Commit,
 		newestMembership: storedMembership(state.newestMembership), truncated: storedPosition(state.truncated),
 		isLossUnknown: state.lost == getUnknownPosition(), history: storedHistory(state.history), fingerprints: state.fingerprints,
-		branches: state.branches, termEnds: state.termEnds,
+		termEnds: state.termEnds, generation: storedGeneration(state.generation), seal: state.seal, candidates: state.candidates,
 	})
 }
 
-func decodeState(encoded []byte, state *durableState) error {
+// decodeState takes the term of the last stored entry, or 0.
+func decodeState(encoded []byte, lastTerm uint64, state *durableState) error {
 	stored := storedState{truncated: storedPosition(getInitialPosition()), history: storedHistory(getLegacyHistory())}
 	if err := decodeVersioned(encoded, stateVersion, &stored); err != nil {
 		return err
@@ -109,7 +149,11 @@ func decodeState(encoded []byte, state *durableState) error {
 	state.newestMembership = membership(stored.newestMembership)
 	state.truncated = position(stored.truncated)
 	state.history = historyID(stored.history)
-	state.fingerprints, state.branches, state.termEnds = stored.fingerprints, stored.branches, stored.termEnds
+	state.fingerprints, state.termEnds = stored.fingerprints, stored.termEnds
+	state.generation, state.seal, state.candidates = generation.Generation(stored.generation), stored.seal, stored.candidates
+	if stored.version < 6 {
+		state.generation = convertBranches(stored.branches, max(lastTerm, stored.truncated.Term, stored.newestMembership.Position.Term))
+	}
 	state.lost = position{}
 	if stored.isLossUnknown {
 		state.lost = getUnknownPosition()
@@ -124,7 +168,8 @@ type storedCheckpoint struct {
 	membership   storedMembership
 	machineState []byte
 	history      storedHistory
-	branches     branchList
+	branches     []storedBranch
+	generation   storedGeneration
 }
 
 func (p *storedCheckpoint) Code(c *codec.Codec) {
@@ -136,13 +181,17 @@ func (p *storedCheckpoint) Code(c *codec.Codec) {
 		p.history.Code(c)
 	}
 	if p.version >= 3 {
-		codeStoredBranches(c, &p.branches)
+		codec.Slice(c, &p.branches, codec.Struct)
+	}
+	if p.version >= 4 {
+		p.generation.Code(c)
 	}
 }
 
 func encodeCheckpoint(saved *checkpoint) []byte {
 	return codec.Marshal(&storedCheckpoint{
-		checkpointVersion, storedPosition(saved.applied), storedMembership(saved.membership), saved.machineState, storedHistory(saved.history), saved.branches,
+		version: checkpointVersion, applied: storedPosition(saved.applied), membership: storedMembership(saved.membership), machineState: saved.machineState,
+		history: storedHistory(saved.history), generation: storedGeneration(saved.generation),
 	})
 }
 
@@ -152,7 +201,10 @@ func decodeCheckpoint(encoded []byte, decoded *checkpoint) error {
 	if err := decodeVersioned(encoded, checkpointVersion, &stored); err != nil {
 		return fmt.Errorf("decode checkpoint: %w", err)
 	}
-	*decoded = checkpoint{position(stored.applied), membership(stored.membership), stored.machineState, historyID(stored.history), stored.branches}
+	*decoded = checkpoint{position(stored.applied), membership(stored.membership), stored.machineState, historyID(stored.history), generation.Generation(stored.generation)}
+	if stored.version < 4 {
+		decoded.generation = convertBranches(stored.branches, stored.applied.Term)
+	}
 	return nil
 }
 

@@ -16,8 +16,7 @@ type survey struct {
 	commitIndex uint64
 	// logs omits learners. They cannot campaign, so no voter might ever reach their logs.
 	logs []voterLog
-	// bestLearner is the most up-to-date log of a learner, and learnerCommit the highest committed position of one.
-	bestLearner   voterLog
+	// learnerCommit is the highest committed position of a learner.
 	learnerCommit position
 }
 
@@ -27,14 +26,10 @@ type voterLog struct {
 }
 
 func (s *survey) addLog(node model.NodeID, last, lost, commit position) {
-	log := voterLog{node, last, lost}
 	if slices.Contains(s.voters, node) {
 		s.commitIndex = max(s.commitIndex, commit.Index)
-		s.logs = append(s.logs, log)
+		s.logs = append(s.logs, voterLog{node, last, lost})
 	} else if slices.Contains(s.learners, node) {
-		if log.isBetterThan(s.bestLearner) {
-			s.bestLearner = log
-		}
 		s.learnerCommit = selectLaterPosition(s.learnerCommit, commit)
 	}
 }
@@ -56,10 +51,6 @@ func (s *survey) findBestLog() voterLog {
 }
 
 func (s *survey) isEmpty() bool { return s.findBestLog().last == getInitialPosition() }
-
-func (s *survey) hasEntries(node model.NodeID) bool {
-	return slices.ContainsFunc(s.logs, func(log voterLog) bool { return log.node == node && isBehind(getInitialPosition(), log.last) })
-}
 
 // hasLostEntries reports whether node may have acknowledged entries that no voter holds.
 func (s *survey) hasLostEntries(node model.NodeID) bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/engine/replication/generation"
 	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
@@ -15,7 +16,7 @@ func runLegacyHistory(t *testing.T, duration time.Duration, restartCount int) (h
 	t.Helper()
 	c := newTestCluster(t, uint64(duration), 3, 1)
 	for _, node := range c.nodes {
-		node.host.slots[0].adoptHistory(getLegacyHistory())
+		node.host.slots[0].adoptHistory(getLegacyHistory(), &generation.Generation{})
 	}
 	c.requireConvergence()
 	for range restartCount {
@@ -79,7 +80,7 @@ func TestMixOfHistoriesAtTheUpgradeIsRefused(t *testing.T) {
 	original, second := runLegacyHistory(t, 8*time.Second, 0), runLegacyHistory(t, 20*time.Second, 1)
 	c := startUpgradedCluster(t, second, original.disks[0])
 	local, remote := c.getNode(1).host.slots[0], c.getNode(2).host.slots[0]
-	isConflict := local.reconcileHistory(remote.getHistoryClaim(), &remote.state.newestMembership)
+	isConflict := local.reconcileClaim(new(remote.getHistoryClaim()), &remote.state.newestMembership) != relationSame
 	knownissue.ExpectFailure(t, "Two histories from before format 3 can overwrite each other", func(t require.TestingT) {
 		require.True(t, isConflict)
 	})

@@ -5,12 +5,9 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/generation"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
-
-// lossTermIncrement is added to the term of a group that continues without some commits. Its next
-// entry then supersedes their watermarks, including those of nodes that are down.
-const lossTermIncrement = 1024
 
 // watermarks carries the committed positions of the sender's replicas to its observers. They
 // outlast the sender's disk, and so reveal a rollback of several replicas at once.
@@ -29,32 +26,24 @@ func codeWatermark(c *codec.Codec, mark *model.Watermark) {
 	codec.Int(c, &mark.Index)
 }
 
-// computeWatermarkKey returns model.Watermark.History for the logs that continue branches. An undone log has other keys.
-func computeWatermarkKey(history historyID, branches branchList) uint64 {
-	key := history.Shard
-	for _, used := range branches {
-		key += used.ID
-	}
-	return key
+// computeWatermarkKey returns model.Watermark.History. Each generation has its own watermarks, so undone commits stop no recovered shard.
+func computeWatermarkKey(history historyID, current *generation.Generation) uint64 {
+	return history.Shard + current.ID
 }
 
-func (c *historyClaim) computeWatermarkKey() uint64 {
-	return computeWatermarkKey(c.ID, c.Log.Branches.selectUsed(c.Log.BoundTerm))
+func (s *durableState) computeWatermarkKey() uint64 {
+	return computeWatermarkKey(s.history, &s.generation)
 }
 
-// publishWatermarks runs on each tick. It omits a recovering replica, whose forced membership may not be durable yet.
+// publishWatermarks runs on each tick. It omits a recovering replica, whose generation may not be durable yet.
 func (h *Host) publishWatermarks() {
 	var message watermarks
 	for _, r := range h.replicas.open {
 		if state, applied := r.log.state, r.log.applied; r.recovery.isDurablyComplete() && applied != getInitialPosition() {
-			branches := state.branches.selectThrough(applied.Term)
-			for count := range len(branches) + 1 { // An old disk knows only the earlier branches.
-				key := computeWatermarkKey(state.history, branches[:count])
-				mark := model.Watermark{Shard: state.shard, History: key, Term: applied.Term, Index: applied.Index}
-				h.env.history.RaiseWatermark(mark)
-				if h.env.tickCount%gossipRepeatTicks == 0 {
-					message.Marks = append(message.Marks, mark)
-				}
+			mark := model.Watermark{Shard: state.shard, History: state.computeWatermarkKey(), Term: applied.Term, Index: applied.Index}
+			h.env.history.RaiseWatermark(mark)
+			if h.env.tickCount%gossipRepeatTicks == 0 {
+				message.Marks = append(message.Marks, mark)
 			}
 		}
 	}
@@ -73,8 +62,7 @@ func (h *Host) handleWatermarks(_ model.NodeID, message *watermarks) {
 
 // getWatermark returns the highest position that this node knows to be committed, or zero.
 func (r *recovery) getWatermark() position {
-	claim := r.history.getHistoryClaim()
-	mark := r.env.history.GetWatermark(r.log.state.shard, claim.computeWatermarkKey())
+	mark := r.env.history.GetWatermark(r.log.state.shard, r.log.state.computeWatermarkKey())
 	return position{Term: mark.Term, Index: mark.Index}
 }
 
@@ -95,18 +83,10 @@ func (r *recovery) getKnownCommit(reports *survey) knownCommit {
 	return knownCommit{selectLaterPosition(r.getWatermark(), reports.learnerCommit), reports.commitIndex}
 }
 
-// isBehindCommit reports whether the best log lacks an entry that is known to be committed.
-func (r *recovery) isBehindCommit(reports *survey) bool {
-	return r.getKnownCommit(reports).isMissingFrom(reports)
-}
-
-// awaitsLaterReports reports whether isBehindCommit would decide the recovery, although the commit may have followed the reports.
+// awaitsLaterReports reports whether lacksCommit would stop the replica, although the commit may have followed the reports.
 // Only the answers to queries that were sent after the commit was known can show its loss, so it starts a round of those.
 func (r *recovery) awaitsLaterReports(reports *survey) bool {
 	isDecisive := r.lacksCommit(reports)
-	if r.override.AcceptDataLoss { // it affects the admission only, but also that of a learner; see selectLearner
-		isDecisive = r.phase == recoveryCollecting && r.isBehindCommit(reports) && !r.lacksQuorum(reports)
-	}
 	if !isDecisive || r.witnesses.hasEarlierReport(reports) {
 		return isDecisive
 	}
@@ -118,9 +98,9 @@ func (r *recovery) awaitsLaterReports(reports *survey) bool {
 	return true
 }
 
-// lacksCommit reports whether isBehindCommit stops this replica.
+// lacksCommit reports whether this replica may be a voter, and the best log lacks an entry that is known to be committed.
 func (r *recovery) lacksCommit(reports *survey) bool {
-	return r.isBehindCommit(reports) && !r.witnesses.isOnlyLearner() && !r.override.lacksQuorum(reports)
+	return r.getKnownCommit(reports).isMissingFrom(reports) && !r.witnesses.isOnlyLearner()
 }
 
 // pollObservers asks for the observers' watermarks if a quorum of voters has restarted, and so may have lost a commit.
@@ -138,7 +118,7 @@ func (r *recovery) pollObservers(reports *survey) (isPending bool) {
 	}
 	for _, node := range slices.DeleteFunc(selectOtherNodes(r.env.cluster, r.env.self, maxObserverCount), r.witnesses.hasReported) {
 		peers.sendQueryOncePerTick(peers.get(node))
-		isPending = isPending || !r.override.isLost(node)
+		isPending = true
 	}
 	return isPending && r.env.tickCount < r.observerTimeoutTick
 }

@@ -35,7 +35,7 @@ func (fakeGroup) GetLeader() (model.NodeID, uint64) { return 1, 1 }
 
 func (fakeGroup) GetHistoryKey() uint64 { return 0 }
 
-func (fakeGroup) HasBranch() bool { return false }
+func (fakeGroup) GetGeneration() uint64 { return 0 }
 
 func (fakeGroup) GetReplicaNodes() []model.NodeID { return nil }
 

@@ -66,7 +66,7 @@ func (k *restoreKeeper) queueRows(from caller, message deferredMessage) {
 }
 
 // handleTransition lets a serving shard enter a restore only if it has no row, and no transaction that could write one.
-// It takes no step if historyKey is outdated, or 0 after an override, because the shard may then lack rows that it has acknowledged.
+// It takes no step if historyKey is outdated, or 0 after a recovery, because the shard may then lack rows that it has acknowledged.
 func (k *restoreKeeper) handleTransition(from caller, next model.RestoreState, historyKey uint64) {
 	env, current := k.proposer.env, k.state.restore
 	grantCount, wasInUse := env.recorder.grantCount, k.isInUse()
@@ -78,7 +78,7 @@ func (k *restoreKeeper) handleTransition(from caller, next model.RestoreState, h
 	// The cancellation of a run that lost a race must not hide the winner's result from its other callers.
 	isOverwriting := env.shard == model.RestoreDecisionShard && current.Phase == model.RestoreEnded
 	isExhaustingRuns := env.shard == model.RestoreDecisionShard && next.Run > max(maxChosenRestoreRun, current.Run+1)
-	isUndone := next.Phase == model.RestoreEnded && historyKey != k.proposer.group.GetHistoryKey() && (historyKey != 0 || k.proposer.group.HasBranch())
+	isUndone := next.Phase == model.RestoreEnded && historyKey != k.proposer.group.GetHistoryKey() && (historyKey != 0 || k.proposer.group.GetGeneration() != 0)
 	k.checkRows(from, func(hasRows bool) {
 		switch {
 		case !env.isCurrent:

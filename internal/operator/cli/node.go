@@ -12,17 +12,17 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/edgechase/edgechase/internal/base/config"
-	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/server/node"
 )
 
 func init() { registerCommand(newNodeCommand) }
 
+var removedNodeFlags = []string{"unsafe-lost-nodes", "unsafe-force-quorum", "unsafe-accept-data-loss"}
+
 type nodeFlags struct {
-	options   node.Options
-	logLevel  slog.Level
-	logsJSON  bool
-	lostNodes []uint
+	options  node.Options
+	logLevel slog.Level
+	logsJSON bool
 }
 
 func newNodeCommand() *cobra.Command {
@@ -31,10 +31,8 @@ func newNodeCommand() *cobra.Command {
 		Use:   "node --config FILE --id I --data-dir DIR",
 		Short: "Run one node",
 		Long: `Run one node until SIGINT or SIGTERM, then hand its clients and shard leaderships to
-other nodes and exit. The node list is reloaded when FILE changes, or on SIGHUP.
-
-An --unsafe flag acts only if the previous start with DIR did not have it.`,
-		Args: cobra.NoArgs,
+other nodes and exit. The node list is reloaded when FILE changes, or on SIGHUP.`,
+		Args: cobra.MatchAll(refuseRemovedNodeFlags, cobra.NoArgs),
 		RunE: func(command *cobra.Command, _ []string) error { return f.runNode(command) },
 	}
 	flags := command.Flags()
@@ -44,15 +42,22 @@ An --unsafe flag acts only if the previous start with DIR did not have it.`,
 	flags.DurationVar(&f.options.DrainTimeout, "drain-timeout", 2*time.Minute, "longest wait for open transactions at shutdown")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
 	flags.BoolVar(&f.logsJSON, "log-json", false, "log JSON lines instead of key=value text")
-	flags.UintSliceVar(&f.lostNodes, "unsafe-lost-nodes", nil,
-		"recover without waiting for these dead node `IDs`; if this node's disk is old or empty, acknowledged commits can be lost")
-	flags.BoolVar(&f.options.Override.ForceQuorum, "unsafe-force-quorum", false,
-		"also revive shards whose majority is in --unsafe-lost-nodes; commits held only by those nodes are lost")
-	flags.BoolVar(&f.options.Override.AcceptDataLoss, "unsafe-accept-data-loss", false,
-		"restart the shards that are stopped for lost data from their best remaining copy, or empty; acknowledged commits can be lost")
+	for _, name := range removedNodeFlags {
+		flags.String(name, "", "")
+		flags.Lookup(name).Hidden, flags.Lookup(name).NoOptDefVal = true, "true"
+	}
 	registerDiskCapFlags(flags, &f.options.DiskCaps)
 	requireFlags(command, "id", "data-dir")
 	return command
+}
+
+func refuseRemovedNodeFlags(command *cobra.Command, _ []string) error {
+	for _, name := range removedNodeFlags {
+		if command.Flags().Changed(name) {
+			return fmt.Errorf(`--%s no longer exists: start the node without it, and run "edgechase recover --config FILE --lost-nodes LIST"`, name)
+		}
+	}
+	return nil
 }
 
 // completeOptions loads the configuration and checks the flags against it.
@@ -68,14 +73,6 @@ func (f *nodeFlags) completeOptions() (err error) {
 		return errors.New("--data-dir must not be empty")
 	case options.DrainTimeout < 0:
 		return fmt.Errorf("--drain-timeout %s must not be negative", options.DrainTimeout)
-	case options.Override.ForceQuorum && len(f.lostNodes) == 0:
-		return errors.New("--unsafe-force-quorum requires --unsafe-lost-nodes")
-	}
-	for _, id := range f.lostNodes {
-		if id == 0 || id > model.MaxNodeID || model.NodeID(id) == options.Node {
-			return fmt.Errorf("--unsafe-lost-nodes: %d is not the ID of another node", id)
-		}
-		options.Override.LostNodes = append(options.Override.LostNodes, model.NodeID(id))
 	}
 	return nil
 }

@@ -19,12 +19,11 @@ func TestStatusNamesTheNodesThatUnavailableShardsAwait(t *testing.T) {
 	require.Contains(t, status.Problems[0], "newer data: 2; start")
 }
 
-func TestStatusAdvisesTheProcedureForAnUnconfirmedRemoval(t *testing.T) {
+func TestStatusAdvisesRecoverForASealedReplica(t *testing.T) {
 	status := Status{UnavailableShards: []model.ShardID{0}}
 	status.addAwaitedNodes([]nodeResult[admin.NodeReport]{{value: admin.NodeReport{Replicas: []replication.ReplicaStatus{
-		{Shard: 0, AwaitedNodes: []model.NodeID{2}, IsRemovalUnconfirmed: true},
+		{Shard: 0, IsSealed: true},
 	}}}})
 	require.Len(t, status.Problems, 1)
-	require.Contains(t, status.Problems[0], "#unconfirmed-removals")
-	require.NotContains(t, status.Problems[0], "--unsafe-lost-nodes")
+	require.Contains(t, status.Problems[0], "edgechase recover")
 }

@@ -44,14 +44,6 @@ func areAllShardsStopped(status *explain.Status) bool {
 	return len(status.DataLostShards) == shardCount && len(status.UnavailableShards) == shardCount
 }
 
-func (f *fixture) acceptDataLoss(ids ...model.NodeID) {
-	require.NoError(f.t, f.KillNodes(ids...))
-	for _, id := range ids {
-		f.startWithFlags(id, "--unsafe-accept-data-loss")
-	}
-	f.operate("wait")
-}
-
 func TestWipedMajorityContinuesFromTheSurvivorOnlyWithTheFlag(t *testing.T) {
 	f := startFixture(t, 3)
 	store := f.connectTo(3)
@@ -63,9 +55,6 @@ func TestWipedMajorityContinuesFromTheSurvivorOnlyWithTheFlag(t *testing.T) {
 	f.waitForStatus(f.operatorConfigPath, areAllShardsStopped)
 	_, err := store.Begin(client.TxnOptions{}).GetMany(t.Context(), listShardKeys())
 	require.ErrorIs(t, err, client.ErrUnavailable)
-
-	f.acceptDataLoss(1, 2)
-	f.requireValue(f.connectTo(1), "kept")
 }
 
 func TestWipedClusterStartsEmptyOnlyWithTheFlag(t *testing.T) {
@@ -76,9 +65,6 @@ func TestWipedClusterStartsEmptyOnlyWithTheFlag(t *testing.T) {
 	}
 	require.NoError(t, f.StartNodes(1, 2, 3))
 	f.waitForStatus(f.operatorConfigPath, areAllShardsStopped)
-
-	f.acceptDataLoss(1, 2, 3)
-	f.requireValue(f.connectTo(1), "")
 }
 
 func TestRemovedInitialNodesDoNotRecreateTheClusterFromItsFirstConfiguration(t *testing.T) {
@@ -103,25 +89,4 @@ func TestRemovedInitialNodesDoNotRecreateTheClusterFromItsFirstConfiguration(t *
 	f.waitForStatus(originalPath, areAllShardsStopped)
 	require.NoError(t, f.StartNodes(5, 6))
 	f.requireValue(f.connectTo(4), "kept")
-}
-
-func TestRemainingFlagsDoNotForceAQuorumAgain(t *testing.T) {
-	f := startFixture(t, 3)
-	flags := []string{"--unsafe-lost-nodes", "2,3", "--unsafe-force-quorum"}
-	f.wipeMachines(2, 3)
-	require.NoError(t, f.KillNodes(1))
-	stopNode := f.startWithFlags(1, flags...)
-	f.requireValue(f.connectTo(1), "")
-	require.NoError(t, f.StartNodes(2, 3))
-	f.operate("rebalance")
-	stopNode()
-	require.NoError(t, f.beginWriter(f.connectTo(2), "kept").Commit(t.Context()))
-
-	require.NoError(t, f.KillNodes(2, 3))
-	f.startWithFlags(1, flags...)
-	time.Sleep(2 * time.Second) // longer than a forced quorum takes
-	require.Zero(t, f.getStatus(1).Replication.Leaders)
-	require.NoError(t, f.StartNodes(2, 3))
-	f.operate("wait")
-	f.requireValue(f.connectTo(1), "kept")
 }

@@ -83,24 +83,6 @@ func TestGrownClusterSurvivesItsWipedInitialNode(t *testing.T) {
 	f.requireEvenSpread(1, 2, 3, 4)
 }
 
-func TestOverridesRecoverFromLostNodes(t *testing.T) {
-	f := startFixture(t, 3)
-	f.destroyMachine(3)
-	require.NoError(t, f.KillNodes(1))
-	stopNode := f.startWithFlags(1, "--unsafe-lost-nodes", "3")
-	require.NoError(t, f.beginWriter(f.connectTo(1), "kept").Commit(t.Context()))
-	f.destroyMachine(2)
-	stopNode()
-
-	f.startWithFlags(1, "--unsafe-lost-nodes", "2,3", "--unsafe-force-quorum")
-	f.requireValue(f.connectTo(1), "kept")
-	f.deployNode(2)
-	f.addMachine()
-	f.operate("remove-node", "--node", "3")
-	f.requireEvenSpread(1, 2, 4)
-	f.requireValue(f.connectTo(4), "kept")
-}
-
 func TestUnsafeRequestsAreRefused(t *testing.T) {
 	f := startFixture(t, 3)
 	stalePath := filepath.Join(f.Directory, "stale.yaml")

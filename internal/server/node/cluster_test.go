@@ -133,8 +133,8 @@ func TestNodeCommandRefusesBadInput(t *testing.T) {
 	}{
 		{[]string{"--id", "9"}, "--id 9 is not a node", 2},
 		{[]string{"--id", "3"}, "does not belong to this node", 2},
-		{[]string{"--id", "2", "--unsafe-force-quorum"}, "requires --unsafe-lost-nodes", 2},
-		{[]string{"--id", "2", "--unsafe-lost-nodes", "2"}, "not the ID of another node", 2},
+		{[]string{"--id", "2", "--unsafe-force-quorum"}, "edgechase recover --config FILE --lost-nodes", 2},
+		{[]string{"--id", "2", "--unsafe-lost-nodes", "2"}, "--unsafe-lost-nodes no longer exists", 2},
 		{[]string{"--id", "1", "--data-dir", cluster.GetNodeDirectory(1)}, "in use by another process", 1},
 		{[]string{"--id", "1", "--data-dir", t.TempDir()}, "address already in use", 1},
 	} {

@@ -13,7 +13,6 @@ import (
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/interruptible"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
@@ -29,8 +28,6 @@ type Options struct {
 	DrainTimeout time.Duration
 	// Reload triggers a reload of ConfigPath without waiting for its next check. It may be nil.
 	Reload <-chan os.Signal
-	// Override is empty except in disaster recovery.
-	Override replication.Override
 	// DiskCaps is empty except in tests and measurements.
 	DiskCaps diskio.Caps
 
@@ -47,13 +44,6 @@ func Run(ctx context.Context, options Options) (err error) {
 	if options.Cluster, err = selectNewestNodeList(directory, options.Cluster, options.Logger); err != nil {
 		return fmt.Errorf("%s: %w", directory.getPath(nodeListFileName), err)
 	}
-	requested := options.Override
-	if options.Override, err = consumeOverride(&options); err != nil {
-		return err
-	}
-	refreshContext, stopRefresh := context.WithCancel(ctx)
-	defer stopRefresh()
-	go refreshOverrideRecord(refreshContext, options.DataDirectory, requested)
 	return runServer(ctx, &options, directory)
 }
 

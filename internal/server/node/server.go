@@ -143,7 +143,6 @@ func (s *server) createEngines() (err error) {
 			Registry:      s.registry,
 			History:       &s.history,
 			Events:        s.events.NewSink(index, loop.PostUrgent),
-			Override:      s.options.Override,
 			OnClusterTime: s.clockGate.markLoopReady,
 
 			WriteScratchFile: func(byteCount int, done func()) { s.writeScratchFile(loop, byteCount, done) },
