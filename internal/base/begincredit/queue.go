@@ -232,6 +232,7 @@ func (q *Queue) addCall(w *window, call *pb.Call) {
 		call: call, byteCount: call.SizeVT(), queueTime: q.stream.GetTime(),
 		age: cmp.Or(call.GetAge(), call.GetFirstSentAt(), math.MaxUint64), sequence: q.lastSequence,
 	}
+	queued.dueTime = queued.queueTime + w.computeShuffleDelay(queued.sequence)
 	q.queued[call.GetHandle()] = queued
 	w.class.queuedCount++
 	w.class.queuedBytes += queued.byteCount

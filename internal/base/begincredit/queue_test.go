@@ -240,3 +240,29 @@ func TestBurstAfterAnIdlePeriodIsNotRefusedForEarlierCongestion(t *testing.T) {
 	require.Zero(t, len(s.replies))
 	require.Len(t, s.sentCalls, 200)
 }
+
+func TestOnlyABacklogThatLocksLimitIsShuffled(t *testing.T) {
+	const callCount, interval = 2000, 10 * time.Millisecond
+	for _, isLockLimited := range []bool{false, true} {
+		s, report := newTestStream(), &pb.AdmissionReport{DelayUs: 100_000, ServiceTimeUs: 1, IsLockLimited: isLockLimited}
+		s.beginCalls(testCreditCount, "key")
+		s.advanceTime(100 * time.Millisecond)
+		s.answerOldest(report)
+		for range callCount {
+			s.beginCall(new(pb.Call))
+			s.advanceTime(interval)
+		}
+		var highestHandle, longestOvertaking uint64
+		for ; len(s.sentCalls) > 0; s.answerOldest(report) {
+			highestHandle = max(highestHandle, s.sentCalls[0].GetHandle())
+			longestOvertaking = max(longestOvertaking, highestHandle-s.sentCalls[0].GetHandle())
+		}
+		require.Equal(t, s.lastHandle, highestHandle)
+		if isLockLimited {
+			require.Greater(t, time.Duration(longestOvertaking)*interval, maxShuffleDelay/2)
+			require.LessOrEqual(t, time.Duration(longestOvertaking)*interval, maxShuffleDelay)
+		} else {
+			require.Zero(t, longestOvertaking)
+		}
+	}
+}

@@ -17,10 +17,10 @@ const deadlineMarginDivisor = 8
 type queuedCall struct {
 	call      *pb.Call
 	byteCount int
-	// age puts retries and the calls that a failure has moved first. sequence orders the others.
-	age, sequence uint64
-	queueTime     time.Duration
-	window        *window
+	// age puts retries and the calls that a failure has moved first. dueTime and then sequence order the others.
+	age, sequence      uint64
+	queueTime, dueTime time.Duration
+	window             *window
 	// heapIndex is -1 once the call only waits for its lock timeout.
 	heapIndex int
 	// timer is nil for a call without a lock timeout or a deadline.
@@ -66,7 +66,7 @@ type callHeap []*queuedCall
 func (h callHeap) Len() int { return len(h) }
 
 func (h callHeap) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(h[i].age, h[j].age), cmp.Compare(h[i].sequence, h[j].sequence)) < 0
+	return cmp.Or(cmp.Compare(h[i].age, h[j].age), cmp.Compare(h[i].dueTime, h[j].dueTime), cmp.Compare(h[i].sequence, h[j].sequence)) < 0
 }
 
 func (h callHeap) Swap(i, j int) {

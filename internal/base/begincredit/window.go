@@ -2,6 +2,7 @@ package begincredit
 
 import (
 	"iter"
+	"math"
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
@@ -19,6 +20,8 @@ const (
 	congestionMemory = time.Second
 	// maxScopeCount bounds the scoped windows of a class, each of which keeps at least one call in the node.
 	maxScopeCount = 1024
+	// maxShuffleDelay bounds the time by which a later call may arrive and still begin first.
+	maxShuffleDelay = 4 * time.Second
 )
 
 // class has the windows of one pb.Call.Class.
@@ -93,8 +96,9 @@ type window struct {
 	size      float64
 	usedCount int
 	backlog   callHeap
-	// reportTime, latency and minDeadline are those of the last report.
+	// reportTime, latency, minDeadline and isLockLimited are those of the last report.
 	reportTime, latency, minDeadline time.Duration
+	isLockLimited                    bool
 	// roundTrip is the least time that a call and its reply have spent outside the node.
 	roundTrip time.Duration
 }
@@ -125,6 +129,7 @@ func (w *window) applyReport(report *pb.AdmissionReport, sendTime, now time.Dura
 	latency := now - sendTime
 	delay, serviceTime := convertLimit(report.GetDelayUs()), convertLimit(report.GetServiceTimeUs())
 	w.reportTime, w.latency, w.minDeadline = now, max(latency, time.Microsecond), convertLimit(report.GetMinDeadlineUs())
+	w.isLockLimited = report.GetIsLockLimited()
 	// A window that is this small causes no queue outside the node, so it may learn a longer round trip.
 	outsideTime := max(latency-delay-serviceTime, 0)
 	if w.size <= w.class.initialSize || outsideTime < w.roundTrip {
@@ -142,7 +147,20 @@ func (w *window) applyReport(report *pb.AdmissionReport, sendTime, now time.Dura
 	w.size = min(max(w.size+min(max(change, -maxDecrease), 1), 1), maxSize)
 }
 
+func (w *window) estimateDrainTime() time.Duration {
+	return time.Duration(float64(len(w.backlog)+1) * float64(w.latency) / w.size)
+}
+
+// computeShuffleDelay spreads the calls of a class that locks limit over the length of its backlog. Calls that arrive
+// together often need the same rows. In their order of arrival they would conflict as much in a long backlog as in a short one.
+func (w *window) computeShuffleDelay(sequence uint64) time.Duration {
+	if !w.isLockLimited || w != &w.class.general {
+		return 0
+	}
+	_, fraction := math.Modf(float64(sequence) * math.Phi)
+	return time.Duration(fraction * float64(min(2*w.estimateDrainTime(), maxShuffleDelay)))
+}
+
 func (w *window) makeRefusal() *pb.Reply {
-	drainTime := float64(len(w.backlog)+1) * float64(w.latency.Microseconds()) / w.size
-	return &pb.Reply{Outcome: pb.Outcome_OUTCOME_OVERLOADED, RetryAfterUs: uint64(drainTime)}
+	return &pb.Reply{Outcome: pb.Outcome_OUTCOME_OVERLOADED, RetryAfterUs: uint64(w.estimateDrainTime().Microseconds())}
 }

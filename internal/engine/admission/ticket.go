@@ -102,7 +102,10 @@ func (t *Ticket[T]) Admit() {
 }
 
 // Report describes the admission of a transaction to its client. It has the fields of pb.AdmissionReport.
-type Report struct{ Delay, ServiceTime, MinDeadline time.Duration }
+type Report struct {
+	Delay, ServiceTime, MinDeadline time.Duration
+	IsLockLimited                   bool
+}
 
 // GetReport returns the state at this time.
 func (t *Ticket[T]) GetReport() Report {
@@ -114,6 +117,7 @@ func (t *Ticket[T]) GetReport() Report {
 	if l.IsCongested() {
 		report.MinDeadline = max(l.EstimateDelay()+l.getReservedTime(), time.Microsecond)
 	}
+	report.IsLockLimited = l.isLimitedByLocks() || l.class.regular.isLimitedByLocks()
 	return report
 }
 

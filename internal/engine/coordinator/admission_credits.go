@@ -45,7 +45,7 @@ func takeAdmissionReport(txn *transaction) *pb.AdmissionReport {
 	txn.client.usesCredit = false
 	source, report := txn.ticket.GetReport(), &txn.client.session.coordinator.admitter.report
 	report.DelayUs, report.ServiceTimeUs = uint64(source.Delay.Microseconds()), uint64(source.ServiceTime.Microseconds())
-	report.MinDeadlineUs = uint64(source.MinDeadline.Microseconds())
+	report.MinDeadlineUs, report.IsLockLimited = uint64(source.MinDeadline.Microseconds()), source.IsLockLimited
 	return report
 }
 
