@@ -41,6 +41,9 @@ func newOutcomeViolation(promise Promise, attempt *history.Attempt, format strin
 
 // checkOutcome checks P8 and P9: the client, a deadlock or a fault must explain how attempt ended.
 func (c *outcomeChecker) checkOutcome(attempt *history.Attempt, file *source.HistoryFile) *findings.Finding {
+	if hashes := attempt.Request.ResultHashes; len(hashes) > 0 && slices.Min(hashes) != slices.Max(hashes) {
+		return newOutcomeViolation(P5, attempt, "a repetition of request %q got another result", attempt.Request.Key)
+	}
 	isFailure := attempt.Outcome != model.OutcomeCommitted && attempt.Outcome != model.OutcomeUnknown
 	if isFailure && c.survey.Clients.IsLoggedAsCommitted(attempt.Txn) {
 		return newOutcomeViolation(P5, attempt, "a shard committed it")

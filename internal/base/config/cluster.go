@@ -13,6 +13,9 @@ const Version = 1
 // MaxClockDrift is the largest assumed relative difference between the rates of two monotonic clocks.
 const MaxClockDrift = 0.02
 
+// MinRequestRetention is the least Limits.RequestRetention.
+const MinRequestRetention = 10 * time.Second
+
 // Cluster is the content of cluster.yaml.
 type Cluster struct {
 	Version    int    `yaml:"version"`

@@ -152,7 +152,7 @@ func (l *Limits) validate() error {
 		checkRange("limits.event_log_mib", l.EventLogMiB, 1, maxMiB),
 		checkRange("limits.certificate_retention", l.CertificateRetention, time.Minute, maxRetention),
 		checkRange("limits.outcome_retention", l.OutcomeRetention, time.Minute, maxRetention),
-		checkRange("limits.request_retention", l.RequestRetention, 10*time.Second, maxRetention),
+		checkRange("limits.request_retention", l.RequestRetention, MinRequestRetention, maxRetention),
 	)
 }
 

@@ -58,7 +58,7 @@ type Runner struct {
 	lastHandle  uint64
 	isDraining  bool
 	// ObserveAttempt is nil except in the simulator. It gets the reply of each attempt.
-	ObserveAttempt func(*Call, *pb.Reply)
+	ObserveAttempt func(*pb.Reply)
 }
 
 // StartRunner also starts to delete the expired records of shards. It opens its session with the first call.
@@ -130,7 +130,7 @@ func (r *Runner) startAttempt(call *Call) {
 func (r *Runner) handleReply(reply *pb.Reply) {
 	call, outcome := r.calls[reply.GetHandle()], model.Outcome(reply.GetOutcome())
 	if r.ObserveAttempt != nil {
-		r.ObserveAttempt(call, reply)
+		r.ObserveAttempt(reply)
 	}
 	switch {
 	case outcome == model.OutcomeCommitted || outcome == model.OutcomeConditionFailed:

@@ -34,6 +34,9 @@ type Options struct {
 	DisableShardAffinity bool
 	// Pipeline sends the steps that no sleep or barrier separates as one call.
 	Pipeline bool
+	// Idempotent, with Pipeline, sends each transaction of one call as the unary RunSteps, and DuplicateShare of them twice.
+	Idempotent     bool
+	DuplicateShare float64
 
 	Workload workload.Options
 	// Trace, if not nil, replaces Workload.

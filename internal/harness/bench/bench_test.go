@@ -99,6 +99,7 @@ func TestClusterTarget(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, summary.Committed, "a second run inserted the same rows")
 	})
+	t.Run("idempotent calls", func(t *testing.T) { checkIdempotentCalls(t, cluster) })
 	t.Run("expect_exists", func(t *testing.T) { checkExpectExists(t, cluster) })
 	t.Run("interrupt", func(t *testing.T) { checkInterrupt(t, cluster) })
 	parameters := map[string]map[string]string{

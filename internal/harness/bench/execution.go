@@ -281,8 +281,8 @@ func (e *execution) finishAttempt(outcome model.Outcome, err error) {
 	attempt.Outcome, attempt.EndTime = outcome, e.loop.clock.getUnixMicro()
 	e.releaseDocuments()
 	attempt.setResult(e.txn.ID(), err)
-	if txn, canResume := e.txn.(clusterTxn); canResume {
-		attempt.ResumeNode = model.NodeID(txn.GetResumeNode())
+	if txn, isCluster := e.txn.(interface{ addToHistory(*history.Attempt) }); isCluster {
+		txn.addToHistory(&attempt.Attempt)
 	}
 	e.creditRetryBudget()
 	for _, unreached := range e.barriers[e.reachedBarrierCount:] {

@@ -11,6 +11,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/interruptible"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/pki"
+	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
 // target is a store under load. Its errors carry the outcome codes of package client.
@@ -52,7 +53,11 @@ func openTarget(ctx context.Context, options *Options) (target, error) {
 	}
 }
 
-type clusterTarget struct{ client *client.Client }
+type clusterTarget struct {
+	client     *client.Client
+	runContext context.Context
+	options    *Options
+}
 
 func connectCluster(ctx context.Context, cluster *config.Cluster, options *Options) (target, error) {
 	tlsConfig, err := interruptible.RunOperation(ctx, func() (*tls.Config, error) { return pki.LoadClientTLS(cluster, pki.RoleClient) })
@@ -67,12 +72,20 @@ func connectCluster(ctx context.Context, cluster *config.Cluster, options *Optio
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)
 	}
-	return clusterTarget{connected}, nil
+	return clusterTarget{connected, ctx, options}, nil
 }
 
 func (t clusterTarget) newTxnFactory(post func(func())) (txnFactory, error) {
 	pipeline, err := t.client.NewPipeline(post)
-	return func(handler client.ResultHandler) targetTxn { return clusterTxn{pipeline.NewTxn(handler)} }, err
+	return func(handler client.ResultHandler) targetTxn {
+		txn := clusterTxn{pipeline.NewTxn(handler)}
+		if !t.options.Idempotent {
+			return txn
+		}
+		return &idempotentTxn{
+			clusterTxn: txn, runContext: t.runContext, store: t.client, post: post, handler: handler, duplicateShare: t.options.DuplicateShare,
+		}
+	}, err
 }
 
 func (clusterTarget) addToSummary(summary *Summary) { summary.Target = "edgechase" }
@@ -87,4 +100,8 @@ func (t clusterTxn) Lock(keys []string, mode model.Mode, limit lockLimit) {
 		option = client.WithNoWait()
 	}
 	t.AsyncTxn.Lock(keys, client.LockMode(mode), option)
+}
+
+func (t clusterTxn) addToHistory(attempt *history.Attempt) {
+	attempt.ResumeNode = model.NodeID(t.GetResumeNode())
 }

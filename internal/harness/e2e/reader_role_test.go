@@ -38,6 +38,8 @@ func TestReaderReadsSnapshotsAndChangesNothing(t *testing.T) {
 		_, err = reader.Begin(client.TxnOptions{}).Get(t.Context(), "{0}other")
 		require.ErrorContains(t, err, "may only read snapshots")
 	}
+	_, err = reader.RunStepsOnce(t.Context(), "request", client.TxnOptions{}, client.Delete("{0}other"))
+	require.ErrorContains(t, err, "may only read snapshots")
 	_, err = reader.LookUpOutcome(t.Context(), writer.ID(), "{0}row")
 	require.ErrorContains(t, err, "may only read snapshots")
 	require.NoError(t, writer.Commit(t.Context()))

@@ -32,6 +32,8 @@ const (
 	featureHotRows feature = "hot rows"
 	// featureIncrements has pipelined calls increment rows, often near a bound.
 	featureIncrements feature = "increments"
+	// featureIdempotentCalls adds callers of the unary RunSteps, on rows of their own.
+	featureIdempotentCalls feature = "idempotent calls"
 	// featureCleanStops allows the fault in which a node issues restart tokens before it exits.
 	featureCleanStops feature = "clean stops"
 )
@@ -48,7 +50,7 @@ var featureOptions = []featureOption{
 	{featurePipelinedCalls, 50}, {featureDeletes, 50}, {featureLargeValues, 25}, {featureCommittedReads, 50},
 	{featureResumes, 75}, {featureOperatorCancels, 50}, {featureOpenLookups, 50}, {featureSnapshots, 40},
 	{featureRestores, 15}, {featureRings, 30}, {featureSlowHolders, 20}, {featureHotRows, 15},
-	{featureEarlyResumes, 40}, {featureCleanStops, 75}, {featureIncrements, 60},
+	{featureEarlyResumes, 40}, {featureCleanStops, 75}, {featureIncrements, 60}, {featureIdempotentCalls, 25},
 }
 
 // featureSet is in the order of featureOptions.

@@ -116,9 +116,14 @@ func (w *world) runAllPhases() {
 	}
 	endTime := w.now + w.plan.duration
 	w.startWorkload(endTime)
+	requests := newRequestLoad(w)
+	if w.plan.features.contains(featureIdempotentCalls) {
+		requests.startCallers(endTime)
+	}
 	w.faults.startInjection(endTime)
 	w.runFor(w.plan.duration)
 	w.checkFinalState()
+	requests.checkResults()
 }
 
 func (w *world) collectResult() Result {

@@ -49,6 +49,8 @@ func (f *loadFlags) register(command *cobra.Command) {
 	flags.IntVar(&f.options.Workload.ClientCount, "clients", 0, "run a closed loop of `N` clients, summed over all parts, instead of --rate")
 	flags.BoolVar(&f.options.DisableShardAffinity, "no-shard-affinity", false, "begin each transaction on a random node")
 	flags.BoolVar(&f.options.Pipeline, "pipeline", false, "send the steps that no sleep or barrier separates as one call, the commit included")
+	flags.BoolVar(&f.options.Idempotent, "idempotent", false, "like --pipeline, and send each transaction of one call as a unary call with an idempotency key")
+	flags.Float64Var(&f.options.DuplicateShare, "duplicate-share", 0.05, "with --idempotent, send this `SHARE` of the calls twice")
 	flags.DurationVar(&f.options.DrainTimeout, "drain-timeout", 0, "abandon transactions that are open this long after the last arrival (default: never)")
 	flags.DurationSliceVar(&f.options.FaultTimes, "fault-at", nil, "exempt the 10 s from these `TIMES` of the run, such as 30s,2m, from the check of a sustained rate")
 	flags.DurationVar(&f.options.Snapshots.SumInterval, "snapshot-interval", 0, "also sum all rows in a snapshot at this interval (default: never)")
@@ -66,6 +68,9 @@ func (f *loadFlags) validate() error { return f.validateForShards(1) }
 func (f *loadFlags) validateForShards(shardCount int) error {
 	if f.options.DrainTimeout < 0 {
 		return usageError{fmt.Errorf("--drain-timeout %v is negative", f.options.DrainTimeout)}
+	}
+	if share := f.options.DuplicateShare; !(share >= 0 && share <= 1) {
+		return usageError{fmt.Errorf("--duplicate-share %v must be 0 to 1", share)}
 	}
 	const maxListingRate = 100_000
 	if snapshots := f.options.Snapshots; snapshots.SumInterval < 0 || !(snapshots.ListingRate >= 0 && snapshots.ListingRate <= maxListingRate) {
@@ -130,10 +135,10 @@ func isSameFile(firstPath, secondPath string) bool {
 // run sends the load to cluster, or to PostgreSQL if cluster is nil.
 func (f *loadFlags) run(command *cobra.Command, cluster *config.Cluster) (bench.Summary, error) {
 	shardCount := config.DefaultShardCount
-	if cluster != nil {
+	if f.options.Pipeline = f.options.Pipeline || f.options.Idempotent; cluster != nil {
 		shardCount = cluster.ShardCount
 	} else if f.options.Snapshots != (bench.SnapshotOptions{}) || f.options.Pipeline {
-		return bench.Summary{}, usageError{errors.New("--pipeline, --snapshot-interval and --listing-rate require --config")}
+		return bench.Summary{}, usageError{errors.New("--pipeline, --idempotent, --snapshot-interval and --listing-rate require --config")}
 	}
 	if err := f.validateForShards(shardCount); err != nil {
 		return bench.Summary{}, err

@@ -17,6 +17,7 @@ type attemptJSON struct {
 	Locks         []lockJSON    `json:"locks,omitempty"`
 	Writes        []writeJSON   `json:"writes,omitempty"`
 	Increments    []Increment   `json:"increments,omitempty"`
+	Request       Request       `json:"request,omitzero"`
 	Reads         []writeJSON   `json:"reads,omitempty"`
 	Finish        string        `json:"finish,omitempty"`
 	IsPipelined   bool          `json:"pipelined,omitempty"`
@@ -57,7 +58,7 @@ func (a *Attempt) MarshalJSON() ([]byte, error) {
 		Finish: a.Finish, FinishTime: a.FinishTime, EndTime: a.EndTime, Outcome: a.Outcome.String(),
 		CertificateID: a.CertificateID, Cycle: a.Cycle, OmittedCount: a.OmittedMemberCount, ResumeNode: a.ResumeNode,
 		IsFinalRead: a.IsFinalRead, IsPipelined: a.IsPipelined, HasOnlyAdds: a.HasOnlyAddSteps, LockPoint: a.LockPoint,
-		Increments: escapeIncrements(a.Increments),
+		Increments: escapeIncrements(a.Increments), Request: Request{escapeBytes(a.Request.Key), a.Request.ResultHashes},
 	}
 	for _, call := range a.Locks {
 		form.Locks = append(form.Locks, lockJSON{

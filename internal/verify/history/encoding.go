@@ -7,7 +7,7 @@ import "github.com/edgechase/edgechase/internal/base/codec"
 // then an empty record that marks a complete file.
 const (
 	fileMagic = "EDGECHASE-HISTORY"
-	// formatVersion 1 has no snapshots or lock points, 2 no omitted member counts or resume nodes, 3 no HasOnlyAddSteps, and 4 no increments.
+	// formatVersion 1 has no snapshots or lock points, 2 no omitted member counts or resume nodes, 3 no HasOnlyAddSteps, and 4 no increments or requests.
 	formatVersion = 5
 
 	// maxRecordBytes bounds the allocation that a damaged length prefix can cause.
@@ -70,7 +70,7 @@ func (a *Attempt) Code(c *codec.Codec) {
 		a.Reads = nil
 	}
 	if c.IsDecoding() {
-		a.Increments = a.Increments[:0]
+		a.Increments, a.Request = a.Increments[:0], Request{}
 	}
 	if isVersion1 := c.IsAtEnd(); isVersion1 {
 		a.IsPipelined, a.LockPoint, a.OmittedMemberCount, a.ResumeNode, a.HasOnlyAddSteps = false, 0, 0, 0, false
@@ -89,8 +89,11 @@ func (a *Attempt) Code(c *codec.Codec) {
 		return
 	}
 	codec.Bool(c, &a.HasOnlyAddSteps)
-	if c.IsDecoding() && !c.IsAtEnd() || len(a.Increments) > 0 {
+	if c.IsDecoding() && !c.IsAtEnd() || len(a.Increments) > 0 || a.Request.Key != "" {
 		codec.ReusedSlice(c, &a.Increments, codec.Struct)
+	}
+	if c.IsDecoding() && !c.IsAtEnd() || a.Request.Key != "" {
+		a.Request.Code(c)
 	}
 }
 

@@ -37,6 +37,7 @@ type Attempt struct {
 	LockPoint int64
 	// Increments are the increment steps of a pipelined call, in order.
 	Increments []Increment
+	Request    Request
 	// Reads has the rows that a snapshot returned. Its Finish is FinishSnapshot, and its begin call lasted from StartTime to FinishTime.
 	Reads []model.Write
 }

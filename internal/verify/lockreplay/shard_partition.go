@@ -30,6 +30,8 @@ type shardPartition struct {
 	changes       []change
 	// refusedHolders has the transactions whose locks were released as OVERLOADED.
 	refusedHolders map[shardTxn]bool
+	// duplicates has the idempotency key of each transaction that must not write.
+	duplicates map[model.TxnID]string
 
 	freeEntries []*txnEntry
 	freeLocks   []*rowLock
@@ -67,6 +69,7 @@ type lockTable struct {
 
 func newShardPartition(logs *survey.Survey, found *findings.Collection, index int) *shardPartition {
 	return &shardPartition{
+		duplicates:     make(map[model.TxnID]string),
 		refusedHolders: make(map[shardTxn]bool),
 		survey:         logs,
 		findings:       found,
@@ -137,6 +140,7 @@ func (p *shardPartition) applyTxnEvent(entry *txnEntry, e *event) {
 		p.applyWait(entry, e)
 	case eventlog.Grant:
 		p.applyGrant(entry, e)
+		p.observeRecordGrant(e)
 	case eventlog.Withdraw:
 		p.checkWithdrawOutcome(e)
 		if entry.wait != nil && entry.wait.request == e.request {

@@ -101,5 +101,6 @@ func (p *shardPartition) checkReleaseOutcome(e *event) {
 		p.findings.AddAt(e.Timestamp, findings.NewViolation(report.P5, []model.TxnID{e.txn}, "deadlock victim %s committed on shard %d", e.txn, e.shard))
 	case e.outcome == model.OutcomeCommitted:
 		p.survey.Clients.MarkCommitted(e.txn)
+		p.checkDuplicateCommit(e)
 	}
 }

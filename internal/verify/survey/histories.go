@@ -27,6 +27,7 @@ type historySurvey struct {
 	// unacknowledged holds the transactions whose commit call did not return
 	// COMMITTED. The log replay sets the flag of those that committed.
 	unacknowledged map[model.TxnID]*atomic.Bool
+	requestResults map[uint64]RequestResult // by the hash of the idempotency key
 	// sampledKeys holds the key hashes that are multiples of keySampleStride.
 	sampledKeys        map[uint64]bool
 	HasIncrements      bool
@@ -51,7 +52,7 @@ func (s *historySurvey) IsLoggedAsCommitted(txn model.TxnID) bool {
 
 func (s *Survey) surveyHistories(ctx context.Context) error {
 	s.Clients = &historySurvey{unacknowledged: make(map[model.TxnID]*atomic.Bool), sampledKeys: make(map[uint64]bool)}
-	s.Clients.SnapshotKeys = make(map[uint64]bool)
+	s.Clients.SnapshotKeys, s.Clients.requestResults = make(map[uint64]bool), make(map[uint64]RequestResult)
 	histories := s.Input.Histories
 	return parallel.RunTasks(ctx, len(histories), func(index int) error { return s.surveyHistory(ctx, histories[index]) })
 }
@@ -66,12 +67,14 @@ type chunkSummary struct {
 	sampledKeys        []uint64
 	lockPoints         lockPointSummary
 	snapshotKeys       []uint64
+	requestResults     []RequestResult
 	maxBeginDuration   int64
 	clock              *clocks.AttemptSummary
 }
 
 func (c *chunkSummary) addAttempt(attempt *history.Attempt) {
 	c.clock.AddAttempt(attempt)
+	c.requestResults = appendRequestResult(c.requestResults, attempt)
 	for _, read := range attempt.Reads {
 		c.snapshotKeys = append(c.snapshotKeys, xxhash.Sum64String(read.Key))
 		c.maxBeginDuration = max(c.maxBeginDuration, (attempt.FinishTime-attempt.StartTime)*steady.Microsecond)
@@ -98,6 +101,9 @@ func (c *chunkSummary) addAttempt(attempt *history.Attempt) {
 func (s *historySurvey) mergeSummary(summary *chunkSummary) {
 	for _, txn := range summary.unacknowledged {
 		s.unacknowledged[txn] = new(atomic.Bool)
+	}
+	for _, result := range summary.requestResults {
+		s.requestResults[result.keyHash] = result
 	}
 	for _, keyHash := range summary.snapshotKeys {
 		s.SnapshotKeys[keyHash] = true
