@@ -76,6 +76,21 @@ func assignSlot(ctx context.Context, store *client.Client, b booking) error {
 	return err
 }
 
+var errUnknownCustomer = errors.New("unknown customer")
+
+// receivePayment credits a bank transfer to customer. It is idempotent, although it has no row of its own.
+func receivePayment(ctx context.Context, store *client.Client, transferID, customer string, amount int64) error {
+	balanceKey := formatBalanceKey(customer)
+	_, err := store.RunStepsOnce(ctx, "transfer/"+transferID, client.TxnOptions{Label: "receive " + transferID},
+		client.ExpectExists(balanceKey),
+		client.Add(balanceKey, amount),
+	)
+	if errors.Is(err, client.ErrConditionFailed) {
+		return errUnknownCustomer
+	}
+	return err // After client.ErrOutcomeUnknown, call again with the same arguments.
+}
+
 func printReport(ctx context.Context, store *client.Client) error {
 	snapshot, err := store.BeginSnapshot(ctx, client.SnapshotOptions{})
 	if err != nil {
@@ -111,7 +126,7 @@ func createInitialRows(ctx context.Context, store *client.Client) error {
 		client.ExpectAbsent(slotsKey),
 		client.Put(slotsKey, []byte("25")),
 		client.Put(formatBalanceKey("acme"), []byte("5000")),
-		client.Put(formatBalanceKey("globex"), []byte("5000")),
+		client.Put(formatBalanceKey("globex"), []byte("2000")),
 	)
 	if errors.Is(err, client.ErrConditionFailed) {
 		return nil // An earlier run created the rows.
@@ -126,6 +141,9 @@ func runBookings(ctx context.Context, configPath string) error {
 	}
 	defer store.Close()
 	if err := createInitialRows(ctx, store); err != nil {
+		return err
+	}
+	if err := receivePayment(ctx, store, "T-1001", "globex", 3000); err != nil {
 		return err
 	}
 

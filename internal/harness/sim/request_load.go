@@ -14,7 +14,7 @@ var (
 	counterRepeatedResults  = declareCounter("unary: a duplicate got the first result")
 	counterRepeatedFailures = declareCounter("unary: a duplicate got a failed condition")
 	counterUnaryDeadlocks   = declareCounter("unary: the node retried a victim")
-	counterUnaryFaults      = declareCounter("unary: a call had an unknown outcome")
+	counterUnaryFaults      = declareCounter("unary: a fault ended an attempt")
 	counterReusedKeys       = declareCounter("unary: a key with other steps was refused")
 )
 
@@ -142,7 +142,7 @@ func (l *requestLoad) getRunner(loop *eventLoop) *unary.Runner {
 		l.runners[loop] = unary.StartRunner(loop.engine.Coordinator(), loop.engine.Shards())
 		l.runners[loop].ObserveAttempt = func(reply *pb.Reply) {
 			l.coverage.incrementIf(reply.GetOutcome() == pb.Outcome_OUTCOME_DEADLOCK, counterUnaryDeadlocks)
-			l.coverage.incrementIf(reply.GetOutcome() == pb.Outcome_OUTCOME_UNKNOWN, counterUnaryFaults)
+			l.coverage.incrementIf(isFaultOutcome(model.Outcome(reply.GetOutcome())), counterUnaryFaults)
 			if reply.GetOutcome() == pb.Outcome_OUTCOME_LOCK_LOST && (l.plan.mode == ModeHealthy || l.plan.mode == ModePlanned) {
 				l.reportViolation(verify.P9, "unary attempt %s ended as LOCK_LOST without a fault", reply.GetTxnId())
 			}
@@ -152,10 +152,13 @@ func (l *requestLoad) getRunner(loop *eventLoop) *unary.Runner {
 }
 
 func (l *requestLoad) checkFailure(request *unaryRequest, result unary.Result, isCanceled bool) {
-	isFault := result.Outcome == model.OutcomeUnavailable || result.Outcome == model.OutcomeUnknown || result.Outcome == model.OutcomeLockLost
 	isExpected := result.Outcome == model.OutcomeOverloaded || result.Outcome == model.OutcomeCanceled && isCanceled ||
-		isFault && l.plan.mode != ModeHealthy && l.plan.mode != ModePlanned
+		isFaultOutcome(result.Outcome) && l.plan.mode != ModeHealthy && l.plan.mode != ModePlanned
 	if !isExpected {
 		l.reportViolation(verify.P9, "request %q ended as %s: %s", request.source.GetIdempotencyKey(), result.Outcome, result.Detail)
 	}
+}
+
+func isFaultOutcome(outcome model.Outcome) bool {
+	return outcome == model.OutcomeUnavailable || outcome == model.OutcomeUnknown || outcome == model.OutcomeLockLost
 }
