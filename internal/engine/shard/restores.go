@@ -138,7 +138,7 @@ func (k *restoreKeeper) finishCommand() {
 func (k *restoreKeeper) checkRows(from caller, done func(hasRows bool)) {
 	view := k.rows.OpenRowView()
 	defer view.Close()
-	view.ReadRanges(makeKeyRanges(&wire.SnapshotRead{}), storage.PageLimit{RowCount: 1, ByteCount: 1}, func(page storage.RowPage, err error) {
+	view.ReadRanges(makeKeyRanges(&wire.SnapshotRead{EndBefore: []byte(model.EndOfStoredKeys)}), storage.PageLimit{RowCount: 1, ByteCount: 1}, func(page storage.RowPage, err error) {
 		if err != nil {
 			from.sendStatus(wire.StatusDamaged)
 		} else {
