@@ -1,6 +1,5 @@
 //go:build python
 
-// Package python_test runs the Python example against real clusters. It has a build tag because it needs "./generate" first.
 package python_test
 
 import (
