@@ -88,6 +88,9 @@ func (s *Snapshot) readPage(ctx context.Context, shard model.ShardID, request *p
 	if err != nil {
 		return scanPage{err: err}
 	}
+	if request.Position = response.Position; response.Interrupted {
+		return scanPage{err: ErrScanRestarted}
+	}
 	packedRows := model.RowList(response.PackedRows)
 	page := scanPage{rows: make([]KeyValue, 0, len(response.Rows)+packedRows.CountRows()), hasMore: response.HasMore}
 	addRow := func(key, value []byte) bool {
@@ -105,7 +108,9 @@ func (s *Snapshot) readPage(ctx context.Context, shard model.ShardID, request *p
 	if len(response.OmittedKey) > 0 {
 		page.rows, request.StartAfter = append(page.rows, KeyValue{Key: string(response.OmittedKey), Value: []byte{}}), response.OmittedKey
 	}
-	request.StartAfter = bytes.Clone(request.StartAfter) // It would keep the memory of the page.
+	if request.StartAfter = bytes.Clone(request.StartAfter); request.Unordered { // It would keep the memory of the page.
+		request.StartAfter = nil
+	}
 	return page
 }
 
@@ -120,12 +125,6 @@ func (s *Snapshot) Scan(ctx context.Context, prefix string) iter.Seq2[KeyValue, 
 // ScanShard is Scan for the rows of one shard, from 0 to ShardCount()-1. Use it to read in parallel.
 func (s *Snapshot) ScanShard(ctx context.Context, prefix string, shard int) iter.Seq2[KeyValue, error] {
 	return s.scanShards(ctx, prefix, []model.ShardID{model.ShardID(shard)}, false)
-}
-
-// ScanShardForBackup yields all that Client.Restore needs of one shard: its rows, and then
-// the records of Client.RunStepsOnce, whose keys exceed MaxKeyBytes.
-func (s *Snapshot) ScanShardForBackup(ctx context.Context, shard int) iter.Seq2[KeyValue, error] {
-	return s.scanShards(ctx, "", []model.ShardID{model.ShardID(shard)}, true)
 }
 
 func (s *Snapshot) scanShards(ctx context.Context, prefix string, shards []model.ShardID, includesRecords bool) iter.Seq2[KeyValue, error] {

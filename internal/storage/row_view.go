@@ -12,8 +12,19 @@ type RowView interface {
 	// ReadRanges passes done the rows of ranges, in the order of the ranges and then of their keys.
 	// It retains ranges until then. The callee owns the page.
 	ReadRanges(ranges []KeyRange, limit PageLimit, done func(RowPage, error))
+	// OpenUnorderedScan starts a scan of keys. It counts as a read, and may outlast Close.
+	OpenUnorderedScan(keys KeyRange) UnorderedScan
 	// Write changes a row of this view only. It must precede the first read.
 	Write(key []byte, value model.Value)
+	Close()
+}
+
+// UnorderedScan returns each of its rows once, in the order in which the replica reads them fastest.
+type UnorderedScan interface {
+	// ReadPage passes done the next rows, which may be none although more follow. NextKey has no meaning.
+	// It must not be called again before done, or after an error.
+	ReadPage(limit PageLimit, done func(RowPage, error))
+	// Close may precede the done of ReadPage, whose arguments then have no meaning.
 	Close()
 }
 

@@ -311,8 +311,13 @@ type ScanRowsRequest struct {
 	MaxPackedBytes uint32 `protobuf:"varint,8,opt,name=max_packed_bytes,json=maxPackedBytes,proto3" json:"max_packed_bytes,omitempty"`
 	// For backups, with packed and without a prefix: the rows are followed by the records of StoreService.RunSteps, whose keys exceed 1,024 bytes.
 	IncludeRequestRecords bool `protobuf:"varint,9,opt,name=include_request_records,json=includeRequestRecords,proto3" json:"include_request_records,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// With packed, and without start_after and max_packed_bytes: return each row once, in the order of one replica's files.
+	// That reads a large shard several times faster. A page may be empty although more follow.
+	Unordered bool `protobuf:"varint,10,opt,name=unordered,proto3" json:"unordered,omitempty"`
+	// With unordered: the position of the previous page, or empty for the first. The last request may be repeated.
+	Position      []byte `protobuf:"bytes,11,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRowsRequest) Reset() {
@@ -408,7 +413,21 @@ func (x *ScanRowsRequest) GetIncludeRequestRecords() bool {
 	return false
 }
 
-// ScanRowsResponse is one page. It may be shorter than the limits, but has a row or omitted_key if has_more is set.
+func (x *ScanRowsRequest) GetUnordered() bool {
+	if x != nil {
+		return x.Unordered
+	}
+	return false
+}
+
+func (x *ScanRowsRequest) GetPosition() []byte {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+// ScanRowsResponse is one page. It may be shorter than the limits, but has a row or omitted_key if has_more is set, unless it is unordered.
 type ScanRowsResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Rows    []*KeyValue            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
@@ -418,7 +437,11 @@ type ScanRowsResponse struct {
 	// The key of the next row, if max_packed_bytes has excluded it.
 	OmittedKey []byte `protobuf:"bytes,4,opt,name=omitted_key,json=omittedKey,proto3" json:"omitted_key,omitempty"`
 	// How long the node took for this page. The rest of the call's duration was spent on the link.
-	NodeTimeUs    uint64 `protobuf:"varint,5,opt,name=node_time_us,json=nodeTimeUs,proto3" json:"node_time_us,omitempty"`
+	NodeTimeUs uint64 `protobuf:"varint,5,opt,name=node_time_us,json=nodeTimeUs,proto3" json:"node_time_us,omitempty"`
+	// With unordered: where the next page starts.
+	Position []byte `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
+	// With unordered: the replica that served the earlier pages cannot continue. Discard their rows, and start again.
+	Interrupted   bool `protobuf:"varint,7,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +509,20 @@ func (x *ScanRowsResponse) GetNodeTimeUs() uint64 {
 		return x.NodeTimeUs
 	}
 	return 0
+}
+
+func (x *ScanRowsResponse) GetPosition() []byte {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *ScanRowsResponse) GetInterrupted() bool {
+	if x != nil {
+		return x.Interrupted
+	}
+	return false
 }
 
 // RenewSnapshotRequest names a snapshot.
@@ -674,7 +711,7 @@ const file_edgechase_v1_snapshot_proto_rawDesc = "" +
 	"\x0fGetRowsResponse\x12*\n" +
 	"\x04rows\x18\x01 \x03(\v2\x16.edgechase.v1.KeyValueR\x04rows\x12 \n" +
 	"\fnode_time_us\x18\x02 \x01(\x04R\n" +
-	"nodeTimeUs\"\xbd\x02\n" +
+	"nodeTimeUs\"\xf7\x02\n" +
 	"\x0fScanRowsRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1f\n" +
@@ -685,8 +722,11 @@ const file_edgechase_v1_snapshot_proto_rawDesc = "" +
 	"\x05shard\x18\x06 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x16\n" +
 	"\x06packed\x18\a \x01(\bR\x06packed\x12(\n" +
 	"\x10max_packed_bytes\x18\b \x01(\rR\x0emaxPackedBytes\x126\n" +
-	"\x17include_request_records\x18\t \x01(\bR\x15includeRequestRecordsB\b\n" +
-	"\x06_shard\"\xbd\x01\n" +
+	"\x17include_request_records\x18\t \x01(\bR\x15includeRequestRecords\x12\x1c\n" +
+	"\tunordered\x18\n" +
+	" \x01(\bR\tunordered\x12\x1a\n" +
+	"\bposition\x18\v \x01(\fR\bpositionB\b\n" +
+	"\x06_shard\"\xfb\x01\n" +
 	"\x10ScanRowsResponse\x12*\n" +
 	"\x04rows\x18\x01 \x03(\v2\x16.edgechase.v1.KeyValueR\x04rows\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x1f\n" +
@@ -695,7 +735,9 @@ const file_edgechase_v1_snapshot_proto_rawDesc = "" +
 	"\vomitted_key\x18\x04 \x01(\fR\n" +
 	"omittedKey\x12 \n" +
 	"\fnode_time_us\x18\x05 \x01(\x04R\n" +
-	"nodeTimeUs\"2\n" +
+	"nodeTimeUs\x12\x1a\n" +
+	"\bposition\x18\x06 \x01(\fR\bposition\x12 \n" +
+	"\vinterrupted\x18\a \x01(\bR\vinterrupted\"2\n" +
 	"\x14RenewSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\"\x17\n" +
 	"\x15RenewSnapshotResponse\"0\n" +

@@ -30,6 +30,8 @@ type snapshotViews struct {
 
 type snapshotView struct {
 	rows storage.RowView
+	// scans are ordered from the oldest.
+	scans []*unorderedScan
 	// includedTxns precede the snapshot, but may write after its cut.
 	includedTxns map[model.TxnID]bool
 	// incrementedValues has, until the seal, the view's value of each row that has been incremented since the cut.
@@ -107,6 +109,9 @@ func (v *snapshotViews) closeView(id wire.SnapshotID) {
 	if view := v.byID[id]; view != nil {
 		v.sealView(id)
 		view.expiryTimer.Stop()
+		for len(view.scans) > 0 {
+			view.closeScan(view.scans[0])
+		}
 		view.rows.Close()
 		delete(v.byID, id)
 	}
@@ -140,6 +145,10 @@ func (v *snapshotViews) handleRead(from caller, request *wire.SnapshotRead, appl
 	}
 	view.isConfirmed = true
 	limit := storage.PageLimit{RowCount: request.MaxRows, ByteCount: request.MaxBytes, MaxPageBytes: request.MaxPageBytes}
+	if request.IsUnordered {
+		v.readUnordered(view, from, request, limit)
+		return
+	}
 	startTime := v.context.Now()
 	view.rows.ReadRanges(makeKeyRanges(request), limit, func(page storage.RowPage, err error) {
 		if err != nil {

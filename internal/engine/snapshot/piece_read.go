@@ -89,9 +89,16 @@ func (r *pieceRead) repeatIfSilent() {
 	}
 }
 
+// isContinuedScan reports whether only the replica that has begun an unordered scan can answer.
+func (r *pieceRead) isContinuedScan() bool { return r.request.Position.Node != 0 }
+
 // askNextReplica returns false if this round has asked all.
 func (r *pieceRead) askNextReplica() bool {
-	for _, node := range r.driver.router.ListReplicaHints(r.shard) {
+	nodes := []model.NodeID{r.request.Position.Node}
+	if !r.isContinuedScan() {
+		nodes = r.driver.router.ListReplicaHints(r.shard)
+	}
+	for _, node := range nodes {
 		if !slices.Contains(r.askedNodes, node) {
 			r.endAttempt()
 			attempt := &readAttempt{source: r.driver.getSource(node)}
@@ -145,12 +152,18 @@ func (r *pieceRead) handleReply(reply *wire.CallReply) {
 	// After several requests, the reply may answer any of them.
 	if attempt := r.attempt; attempt != nil && !attempt.isQueued() && reply.Status != wire.StatusSilent {
 		if attempt.source.isSilent = false; r.sentCount == 1 && reply.Status == wire.StatusOK {
-			attempt.source.Acknowledge(attempt.piece, credit.Sample{ByteCount: len(reply.Rows), SyncDelay: reply.ReadDuration})
+			sample := credit.Sample{ByteCount: len(reply.Rows), SyncDelay: reply.ReadDuration}
+			if r.request.IsUnordered { // Its disk reads follow the replica's scheduler, whatever the size of the pieces is.
+				sample.InputDelay = reply.ReadDuration
+			}
+			attempt.source.Acknowledge(attempt.piece, sample)
 			r.attempt = nil
 		}
 		r.endAttempt()
 	}
-	if isRefusal := reply.Status != wire.StatusOK && reply.Status != wire.StatusSilent; isRefusal {
+	if r.isContinuedScan() {
+		r.failure = wire.StatusInterrupted
+	} else if isRefusal := reply.Status != wire.StatusOK && reply.Status != wire.StatusSilent; isRefusal {
 		r.recordRefusal(reply)
 		if r.attempt != nil || r.askNextReplica() || r.refusalCount < len(r.askedNodes) || r.mayGetView || r.driver.router.GetEpoch(r.shard) == 0 {
 			return

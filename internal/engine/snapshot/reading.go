@@ -27,7 +27,7 @@ type reading struct {
 }
 
 // Read passes done the page of shard that request describes, which it retains until then. done may keep the reply's Rows.
-// Once isCanceled returns true, the read may end with wire.StatusSilent.
+// An unordered request must have no MaxPageBytes. Once isCanceled returns true, the read may end with wire.StatusSilent.
 func (d *Driver) Read(shard model.ShardID, request wire.SnapshotRead, isCanceled func() bool, done func(*wire.CallReply)) {
 	if request.MaxPageBytes == 0 {
 		request.MaxPageBytes = request.MaxBytes + model.MaxRowBytes
@@ -70,6 +70,15 @@ func (r *reading) handlePiece(keyCount int, reply *wire.CallReply) {
 		return
 	}
 	remaining := &r.remaining
+	if remaining.IsUnordered { // Its page is one piece, because a replica can repeat only its last.
+		if remaining.Position, r.nextRowBytes = reply.Position, reply.NextRowBytes; len(reply.Rows) == 0 && r.nextRowBytes > 0 {
+			r.startPiece()
+		} else {
+			reply.Rows = slices.Clone(reply.Rows)
+			r.done(reply)
+		}
+		return
+	}
 	r.appendRows(reply.Rows)
 	if reply.HasMore {
 		keyCount = max(slices.IndexFunc(remaining.Keys, func(key []byte) bool { return bytes.Equal(key, reply.NextKey) }), 0)

@@ -151,6 +151,24 @@ type SnapshotRead struct {
 	EndBefore []byte
 	// MaxRows, MaxBytes and MaxPageBytes are a storage.PageLimit.
 	MaxRows, MaxBytes, MaxPageBytes int
+	// IsUnordered asks for the page of a storage.UnorderedScan at Position. It excludes Keys and StartAfter.
+	IsUnordered bool
+	Position    ScanPosition
+}
+
+// ScanPosition identifies the next row of an unordered scan, which only one replica can continue. It is zero at the start.
+type ScanPosition struct {
+	Node model.NodeID
+	// Scan is the call that has started it.
+	Scan     CallID
+	RowCount int
+}
+
+// Code implements codec.Value.
+func (p *ScanPosition) Code(c *codec.Codec) {
+	codec.Int(c, &p.Node)
+	codec.Fixed64(c, &p.Scan)
+	codec.Int(c, &p.RowCount)
 }
 
 // Kind implements Message.
@@ -167,6 +185,8 @@ func (m *SnapshotRead) Code(c *codec.Codec) {
 	codec.Int(c, &m.MaxRows)
 	codec.Int(c, &m.MaxBytes)
 	codec.Int(c, &m.MaxPageBytes)
+	codec.Bool(c, &m.IsUnordered)
+	m.Position.Code(c)
 }
 
 // RestoreRequest asks the leader of a shard to advance to State, if that follows its own, and then to write Rows
@@ -206,6 +226,8 @@ const (
 	StatusRestoring
 	// StatusInUse means that the shard has open transactions, so no restore can start.
 	StatusInUse
+	// StatusInterrupted means that an unordered scan cannot continue.
+	StatusInterrupted
 	// StatusSilent is never sent. It stands for a reply that has not arrived in time.
 	StatusSilent
 )
@@ -219,6 +241,8 @@ type CallReply struct {
 	HasMore      bool
 	NextKey      []byte
 	NextRowBytes int
+	// Position follows the page of an unordered scan.
+	Position ScanPosition
 	// ReadDuration is how long the replica waited for its row store.
 	ReadDuration time.Duration
 	// AppliedIndex is the last entry that the replica has applied, if it refuses a SnapshotRead. IsCurrent means that
@@ -244,6 +268,7 @@ func (m *CallReply) Code(c *codec.Codec) {
 	codec.Bool(c, &m.HasMore)
 	codec.Bytes(c, &m.NextKey)
 	codec.Int(c, &m.NextRowBytes)
+	m.Position.Code(c)
 	codec.Int(c, &m.ReadDuration)
 	codec.Int(c, &m.AppliedIndex)
 	codec.Bool(c, &m.IsCurrent)

@@ -11,6 +11,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/snapshot"
 	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/verify"
 	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
@@ -19,6 +20,7 @@ const simulatedSnapshotTimeout = 3 * time.Second
 var (
 	counterClusterSnapshots  = declareCounter("snapshot: all shards read")
 	counterTagSnapshots      = declareCounter("snapshot: one tag read")
+	counterUnorderedScans    = declareCounter("snapshot: shard read by an unordered scan of several pages")
 	counterSurvivedSnapshots = declareCounter("snapshot: read completely despite a fault")
 	counterMissingSnapshots  = declareCounter("snapshot: expired or lost")
 )
@@ -101,6 +103,14 @@ func (r *snapshotReader) readPage(shardIndex int, startAfter string, rows map[st
 			request.Keys, request.MaxRows = append(request.Keys, []byte(key)), len(keys)
 		}
 	}
+	if request.Keys == nil && startAfter == "" && request.MaxRows%3 == 0 {
+		request.IsUnordered = true
+	}
+	r.sendRead(shardIndex, request, keys, rows)
+}
+
+func (r *snapshotReader) sendRead(shardIndex int, request wire.SnapshotRead, keys []string, rows map[string][]byte) {
+	shard, startAfter := r.shards[shardIndex], string(request.StartAfter)
 	delay := r.random.drawLogUniform(r.plan.networkLatency, 500*time.Millisecond)
 	r.callDriver(drawElement(r.random, r.nodes), delay, func(driver *snapshot.Driver) {
 		if r.isRenewed {
@@ -108,9 +118,18 @@ func (r *snapshotReader) readPage(shardIndex int, startAfter string, rows map[st
 		}
 		driver.Read(shard, request, func() bool { return false }, func(reply *wire.CallReply) {
 			for key, value := range reply.Rows.ListRows {
+				if request.IsUnordered && rows[string(key)] != nil {
+					r.reportViolation(verify.P5, "an unordered scan of snapshot %s repeats the row %q", r.id, key)
+				}
 				startAfter, rows[string(key)] = string(key), slices.Clone(value)
 			}
+			r.coverage.incrementIf(request.Position.Node != 0 && reply.Status == wire.StatusOK && !reply.HasMore, counterUnorderedScans)
 			switch {
+			case reply.Status == wire.StatusInterrupted:
+				r.readPage(shardIndex, "", map[string][]byte{})
+			case reply.Status == wire.StatusOK && reply.HasMore && request.IsUnordered:
+				request.Position = reply.Position
+				r.sendRead(shardIndex, request, keys, rows)
 			case reply.Status != wire.StatusOK:
 				r.checkFailure(shard, reply.Status)
 			case reply.HasMore:

@@ -109,8 +109,11 @@ func writeShard(ctx context.Context, snapshot *client.Snapshot, shard int, direc
 	}
 	defer writer.file.Close()
 	for row, err := range snapshot.ScanShardForBackup(ctx, shard) {
-		if err == nil {
-			err = cmp.Or(writer.writeRow([]byte(row.Key), row.Value), progress.reportCounted(ctx, writer.Totals))
+		if errors.Is(err, client.ErrScanRestarted) {
+			progress.discardFile(writer.RowCount)
+			err = writer.discardRows()
+		} else if err == nil {
+			err = cmp.Or(writer.writeRow([]byte(row.Key), row.Value), progress.reportCounted(ctx, []byte(row.Key), writer.Totals))
 		}
 		if err != nil {
 			return Totals{}, err

@@ -6,6 +6,8 @@ import (
 	"io"
 	"sync/atomic"
 	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 // progressBatchRows is the number of rows between two updates of a Progress by one goroutine.
@@ -49,9 +51,9 @@ func (p *Progress) reportRow(ctx context.Context, rowNumber int64) error {
 	return context.Cause(ctx)
 }
 
-// reportCounted follows each row or request record of a file. Its records follow its rows.
-func (p *Progress) reportCounted(ctx context.Context, counted Totals) error {
-	if counted.RequestRecordCount > 0 {
+// reportCounted follows each row or request record of a file.
+func (p *Progress) reportCounted(ctx context.Context, key []byte, counted Totals) error {
+	if model.IsRequestRecordKey(key) {
 		return context.Cause(ctx)
 	}
 	return p.reportRow(ctx, counted.RowCount)
@@ -59,3 +61,6 @@ func (p *Progress) reportCounted(ctx context.Context, counted Totals) error {
 
 // finishFile adds the rows that reportRow has not counted, of a file with rowCount rows.
 func (p *Progress) finishFile(rowCount int64) { p.rowCount.Add(rowCount % progressBatchRows) }
+
+// discardFile removes the rows that reportRow has counted, of a file with rowCount rows.
+func (p *Progress) discardFile(rowCount int64) { p.rowCount.Add(rowCount%progressBatchRows - rowCount) }

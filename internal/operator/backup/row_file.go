@@ -23,6 +23,8 @@ const (
 	batchBytes    = 64 << 10
 	maxBatchBytes = batchBytes + 2*model.MaxValueBytes
 	rowFileFormat = "rows-%05d.s2"
+	// maxParallelCompressions lets one large shard use more than a core.
+	maxParallelCompressions = 4
 )
 
 func getRowFilePath(directory string, index int) string {
@@ -42,7 +44,7 @@ func createRowFile(directory string, index int) (*rowFileWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &rowFileWriter{file: file, stream: s2.NewWriter(file, s2.WriterConcurrency(1), s2.WriterBlockSize(batchBytes))}, nil
+	return &rowFileWriter{file: file, stream: s2.NewWriter(file, s2.WriterConcurrency(maxParallelCompressions), s2.WriterBlockSize(batchBytes))}, nil
 }
 
 func (w *rowFileWriter) writeRow(key, value []byte) error {
@@ -58,6 +60,14 @@ func (w *rowFileWriter) writeBatch() error {
 	_, err := w.stream.Write(w.batch)
 	w.batch = w.batch[:0]
 	return cmp.Or(sizeErr, err)
+}
+
+// discardRows returns to the start of an empty file.
+func (w *rowFileWriter) discardRows() error {
+	w.stream.Reset(w.file)
+	w.Totals, w.batch = Totals{}, w.batch[:0]
+	_, err := w.file.Seek(0, io.SeekStart)
+	return cmp.Or(err, w.file.Truncate(0))
 }
 
 func (w *rowFileWriter) finish() error { return cmp.Or(w.writeBatch(), w.stream.Close()) }
@@ -87,7 +97,7 @@ func (f *rowFiles) readFile(ctx context.Context, index int, visit func(key, valu
 		}
 		for key, value := range batch.ListRows {
 			actual.countRow(key, value)
-			if err := cmp.Or(visit(key, value), f.progress.reportCounted(ctx, actual.Totals)); err != nil {
+			if err := cmp.Or(visit(key, value), f.progress.reportCounted(ctx, key, actual.Totals)); err != nil {
 				return err
 			}
 		}

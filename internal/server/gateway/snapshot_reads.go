@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/snapshot"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -27,11 +28,13 @@ const (
 
 // shardPage is a page of one shard. The fields are those of wire.CallReply.
 type shardPage struct {
-	shard        model.ShardID
-	rows         model.RowList
-	hasMore      bool
-	nextKey      []byte
-	nextRowBytes int
+	shard         model.ShardID
+	rows          model.RowList
+	hasMore       bool
+	nextKey       []byte
+	nextRowBytes  int
+	position      wire.ScanPosition
+	isInterrupted bool
 }
 
 func (p *shardPage) unpackRows() []*pb.KeyValue {
@@ -53,8 +56,12 @@ func (s *snapshotService) readShard(ctx context.Context, shard model.ShardID, re
 	if err := callDriver(ctx, s.options, func(driver *snapshot.Driver, done func(error)) {
 		driver.Read(shard, request, func() bool { return ctx.Err() != nil }, func(reply *wire.CallReply) {
 			defer s.credits.pages.Release(reservedBytes) // A piece in flight outlasts ctx.
-			*page = shardPage{shard, reply.Rows, reply.HasMore, slices.Clone(reply.NextKey), reply.NextRowBytes}
-			done(convertFailure(&snapshot.Failure{Shard: shard, Status: reply.Status}))
+			*page = shardPage{shard, reply.Rows, reply.HasMore, slices.Clone(reply.NextKey), reply.NextRowBytes, reply.Position, false}
+			if page.isInterrupted = reply.Status == wire.StatusInterrupted; page.isInterrupted {
+				done(nil)
+			} else {
+				done(convertFailure(&snapshot.Failure{Shard: shard, Status: reply.Status}))
+			}
 		})
 	}); err != nil {
 		return nil, err
@@ -171,6 +178,8 @@ func (s *snapshotService) ScanRows(ctx context.Context, request *pb.ScanRowsRequ
 		return nil, status.Error(codes.InvalidArgument, "max_packed_bytes is set, but packed is not")
 	case request.IncludeRequestRecords && (!request.Packed || len(request.Prefix) > 0):
 		return nil, status.Error(codes.InvalidArgument, "include_request_records needs packed, and an empty prefix")
+	case request.Unordered || len(request.Position) > 0:
+		return s.scanUnordered(ctx, request, read)
 	case request.Shard != nil:
 		return s.scanShard(ctx, model.ShardID(*request.Shard), read, request.Packed)
 	case len(shards) == 1:
@@ -178,6 +187,22 @@ func (s *snapshotService) ScanRows(ctx context.Context, request *pb.ScanRowsRequ
 	default:
 		return s.scanShards(ctx, shards, read)
 	}
+}
+
+func (s *snapshotService) scanUnordered(ctx context.Context, request *pb.ScanRowsRequest, read wire.SnapshotRead) (*pb.ScanRowsResponse, error) {
+	if read.IsUnordered = true; !request.Unordered || !request.Packed || len(request.StartAfter) > 0 || request.MaxPackedBytes > 0 {
+		return nil, status.Error(codes.InvalidArgument, "position needs unordered, which needs packed, and excludes start_after and max_packed_bytes")
+	}
+	if len(request.Position) > 0 && (codec.Unmarshal(request.Position, &read.Position) != nil || read.Position.Node == 0 || read.Position.Node > model.MaxNodeID) {
+		return nil, status.Error(codes.InvalidArgument, "position is not that of a ScanRowsResponse")
+	}
+	page, err := s.readShard(ctx, model.ShardID(*request.Shard), read)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ScanRowsResponse{
+		PackedRows: page.rows, HasMore: page.hasMore || page.isInterrupted, Position: codec.Marshal(&page.position), Interrupted: page.isInterrupted,
+	}, nil
 }
 
 func (s *snapshotService) scanShard(ctx context.Context, shard model.ShardID, request wire.SnapshotRead, isPacked bool) (*pb.ScanRowsResponse, error) {

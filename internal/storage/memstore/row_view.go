@@ -40,3 +40,34 @@ func (v *rowView) ReadRanges(ranges []storage.KeyRange, limit storage.PageLimit,
 }
 
 func (v *rowView) Close() { v.content = content{} }
+
+// unorderedScan implements storage.UnorderedScan.
+type unorderedScan struct {
+	replica *replica
+	rows    []storage.Record // not yet read
+}
+
+// OpenUnorderedScan starts at a key that depends on the replica's last checkpoint, so that replicas have different orders.
+func (v *rowView) OpenUnorderedScan(keys storage.KeyRange) storage.UnorderedScan {
+	var rows []storage.Record
+	for _, key := range slices.Sorted(maps.Keys(v.content.rows)) {
+		if keys.Contains([]byte(key)) {
+			rows = append(rows, storage.Record{Key: []byte(key), Value: v.content.rows[key]})
+		}
+	}
+	start := v.replica.GetDirtyBytes() % max(len(rows), 1)
+	return &unorderedScan{replica: v.replica, rows: slices.Concat(rows[start:], rows[:start])}
+}
+
+func (s *unorderedScan) ReadPage(limit storage.PageLimit, done func(storage.RowPage, error)) {
+	var page storage.RowPage
+	for found := s.replica.getDefects(); len(s.rows) > 0 && page.AddRow(s.rows[0].Key, s.rows[0].Value, limit); s.rows = s.rows[1:] {
+		if found != nil && slices.Contains(found.rowKeys, string(s.rows[0].Key)) {
+			s.replica.failRead(func(err error) { done(storage.RowPage{}, err) })
+			return
+		}
+	}
+	s.replica.handle.submitOperation(&s.replica.handle.readQueue, func() { done(page, nil) })
+}
+
+func (s *unorderedScan) Close() {}

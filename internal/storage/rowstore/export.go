@@ -1,9 +1,7 @@
 package rowstore
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/storage"
@@ -22,7 +20,7 @@ type exporter struct {
 
 func (r *replica) OpenExport() storage.Export {
 	opened := &exporter{view: r.openView(makeKey(r.shard, chunk.RowSpace, nil), makeKey(r.shard, metadataSpace, nil))}
-	slices.SortFunc(opened.valueFiles, func(left, right valuefile.Info) int { return cmp.Compare(left.Number, right.Number) })
+	slices.SortFunc(opened.valueFiles, compareFileNumbers)
 	return opened
 }
 
@@ -52,7 +50,7 @@ func (e *exporter) readChunk() (data []byte, isLast bool, err error) {
 		key := cursor.getKey()[shardPrefixBytes:]
 		stored, err := cursor.getStored()
 		if pointer, isPointer := valuefile.ParsePointer(stored); isPointer && key[0] == chunk.RowSpace {
-			err = e.checkPointer(pointer)
+			_, err = findPointedFile(e.valueFiles, pointer)
 		}
 		data = chunk.AppendPair(data, key, stored)
 		return len(data) < chunk.TargetBytes, err
@@ -64,15 +62,6 @@ func (e *exporter) readChunk() (data []byte, isLast bool, err error) {
 func (e *exporter) computeCapacity() int {
 	const slackBytes = 32 << 10
 	return int(min(sumLengths(e.valueFiles), chunk.TargetBytes)) + slackBytes
-}
-
-func (e *exporter) checkPointer(pointer valuefile.Pointer) error {
-	index, isFound := slices.BinarySearchFunc(e.valueFiles, pointer.FileNumber,
-		func(file valuefile.Info, number uint64) int { return cmp.Compare(file.Number, number) })
-	if !isFound || pointer.Offset >= e.valueFiles[index].Length {
-		return fmt.Errorf("a row points to offset %d of value file %d, which its shard does not have", pointer.Offset, pointer.FileNumber)
-	}
-	return nil
 }
 
 // appendParts fills the chunk with verified blocks, as long as any remain.
