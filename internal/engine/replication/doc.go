@@ -14,7 +14,7 @@
 //	Host                      dispatches messages and ticks
 //	├ registryGossip          spreads the set of shards that exist
 //	├ NodeHistory, per node   suspends the node while a peer runs another history
-//	├ snapshotScheduler       limits concurrent snapshots
+//	├ replicacopy.Scheduler   limits concurrent snapshots
 //	└ slot, per shard         creates and destroys the replica, and checks its peers' historyID and generation
 //	  ├ durableState          term, vote and newest membership; writes storage.Log
 //	  └ replica               connects the parts below, and owns their lifecycle
@@ -25,8 +25,8 @@
 //	    ├ election            decides when to campaign and vote
 //	    ├ applier             the StateMachine and its rows
 //	    ├ checkpointer        checkpoints and log truncation
-//	    ├ snapshotSender      exports snapshots
-//	    ├ snapshotReceiver    imports a snapshot; a rowReplay applies the retained log to a repair
+//	    ├ snapshotSender      decides who gets a snapshot, which a replicacopy.Sender transfers
+//	    ├ snapshotTarget      installs what a replicacopy.Receiver imports; a rowReplay applies the retained log to a repair
 //	    └ raftDriver          input and output of the raftnode.Node
 //	      └ leadership, per term: proposalQueue, followerSet (with the lease),
 //	        reconfiguration, handoverPlanner, leaderTransfer, holdPlanner

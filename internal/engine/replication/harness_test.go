@@ -59,9 +59,14 @@ type testCluster struct {
 	sentBytes       int
 	// creditedEntryBytes, unless it is 0, is the size of the entries that the load adds while it has credit.
 	creditedEntryBytes int
-	// bulkByteDelay is the transfer time of each byte on wire.LaneBulk, and bulkFrameSizes has the frames there.
-	bulkByteDelay  time.Duration
-	bulkFrameSizes []int
+	// bulkByteDelay is the transfer time of each byte on wire.LaneBulk, and bulkFrames has the frames there.
+	bulkByteDelay time.Duration
+	bulkFrames    []bulkFrame
+}
+
+type bulkFrame struct {
+	byteCount       int
+	sendTime, delay time.Duration
 }
 
 // testNode has a clock with its own rate and, after each start, its own origin.
@@ -70,6 +75,8 @@ type testNode struct {
 	id        model.NodeID
 	disk      testDisk
 	diskDelay time.Duration
+	// bulkIdleTime is when the node's link has transferred all frames of wire.LaneBulk.
+	bulkIdleTime time.Duration
 	// mainLaneDelay is added to the delay of the frames that the node receives on wire.LaneMain.
 	mainLaneDelay time.Duration
 	// ignoresHandovers models lock tables that are too large to move.
@@ -165,7 +172,12 @@ func (c *testCluster) transmitFrame(route link, lane wire.Lane, frame []byte) {
 		delay += receiver.mainLaneDelay
 	}
 	if lane == wire.LaneBulk {
-		c.bulkFrameSizes, delay = append(c.bulkFrameSizes, len(frame)), delay+time.Duration(len(frame))*c.bulkByteDelay
+		sender := c.getNode(route.from)
+		if c.bulkByteDelay > 0 {
+			sender.bulkIdleTime = max(sender.bulkIdleTime, c.now) + time.Duration(len(frame))*c.bulkByteDelay
+			delay += sender.bulkIdleTime - c.now
+		}
+		c.bulkFrames = append(c.bulkFrames, bulkFrame{byteCount: len(frame), sendTime: c.now, delay: delay})
 	}
 	c.events.Schedule(c.now+delay+c.drawDuration(c.networkJitter), func() {
 		if receiver.host != nil {

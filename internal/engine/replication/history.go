@@ -52,7 +52,7 @@ type historyKeeper interface {
 // hasData reports whether the slot holds, or is importing, anything that a leader has produced.
 func (s *slot) hasData() bool {
 	r := s.replica
-	return s.state.hasData() || r != nil && (r.log.hasData() || r.receiver.isActive())
+	return s.state.hasData() || r != nil && (r.log.hasData() || r.receiver.IsActive())
 }
 
 func (s *durableState) hasData() bool {

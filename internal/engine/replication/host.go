@@ -11,6 +11,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/health"
+	"github.com/edgechase/edgechase/internal/engine/replication/replicacopy"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -33,7 +34,7 @@ type Host struct {
 	env       environment
 	slots     []*slot // indexed by shard; nil for the shards of other loops
 	replicas  replicaSet
-	snapshots snapshotScheduler
+	snapshots replicacopy.Scheduler
 	gossip    registryGossip
 	runs      runGossip
 	// rebuildCursor is the index in replicas.open of the last replica that could start a target search.
@@ -62,6 +63,7 @@ func NewHost(options Options) (*Host, error) {
 	}
 	h.env.credits.budgets = map[model.NodeID]*credit.LagBudget{}
 	h.env.syncs.initialize(context, options.Log, options.Store, int(timers.DiskStall/timers.Heartbeat))
+	h.snapshots.Context = context
 	h.gossip = registryGossip{env: &h.env, registry: options.Registry}
 	h.runs = runGossip{env: &h.env, sentVersions: map[model.NodeID]uint64{}}
 	for shard := range model.ShardID(len(h.slots)) {
@@ -96,14 +98,14 @@ func (h *Host) Deliver(from model.NodeID, envelope wire.Envelope) error {
 		return deliverToReplica(target, from, envelope.Payload, func(r *replica, sender *peer, _ *cookieRejection) {
 			r.peers.sendQueryOncePerTick(sender)
 		})
-	case kindSnapshotChunk:
-		return deliverToReplica(target, from, envelope.Payload, func(r *replica, sender *peer, chunk *snapshotChunk) {
-			r.receiver.handleChunk(sender, chunk)
+	case replicacopy.KindPiece:
+		return deliverToReplica(target, from, envelope.Payload, func(r *replica, sender *peer, piece *copyPiece) {
+			r.receiver.HandlePiece(sender.node, &piece.Piece)
 		})
-	case kindSnapshotReply:
-		return deliverToReplica(target, from, envelope.Payload, func(r *replica, sender *peer, reply *snapshotReply) {
+	case replicacopy.KindReply:
+		return deliverToReplica(target, from, envelope.Payload, func(r *replica, sender *peer, reply *copyReply) {
 			r.driver.flush()
-			h.snapshots.handleReply(sender, reply)
+			r.sender.HandleReply(sender.node, &reply.Reply)
 		})
 	case kindCreatedShards:
 		return decodeAndHandle(from, envelope.Payload, h.gossip.handleCreatedShards)
@@ -240,7 +242,7 @@ func (h *Host) runTick() {
 		}
 	}
 	h.startHandovers()
-	h.snapshots.runTick()
+	h.snapshots.RunTick()
 	h.gossip.runTick()
 	h.runs.runTick()
 	h.publishWatermarks()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/replicacopy"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -75,7 +76,7 @@ func FuzzDeliver(f *testing.F) {
 	entry.Term = 2
 	for _, message := range []wire.Message{
 		&raftMessage{Message: raftpb.Message{Type: raftpb.MsgApp, Term: 2, Entries: []raftpb.Entry{entry}}},
-		&query{Membership: members}, &report{Membership: members}, &snapshotChunk{Data: []byte("x")}, &snapshotReply{},
+		&query{Membership: members}, &report{Membership: members}, &replicacopy.Piece{Data: []byte("x")}, &replicacopy.Reply{},
 		&createdShards{Bitmap: []byte{0xff, 0xff}}, &tokenOffer{}, &report{Membership: members, RestartToken: &restartToken{}},
 	} {
 		payload := codec.Marshal(message)

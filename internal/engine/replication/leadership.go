@@ -109,7 +109,7 @@ func (l *leadership) resetFollower(node model.NodeID) {
 func (l *leadership) announceMembership(removedNodes []model.NodeID) {
 	l.raft.SendHeartbeats() // followers apply the change without waiting for the next append
 	for _, node := range removedNodes {
-		l.snapshots.cancel(node)
+		l.snapshots.Cancel(node)
 		l.streams.remove(node)
 		*l.followers.get(node) = follower{node: node}
 		l.peers.sendQuery(l.peers.get(node)) // makes the node destroy its replica

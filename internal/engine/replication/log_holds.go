@@ -5,6 +5,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/replicacopy"
 	"github.com/edgechase/edgechase/internal/engine/replication/retention"
 )
 
@@ -34,12 +35,8 @@ func (h *memberHold) Code(c *codec.Codec) {
 	codec.Bool(c, &h.IsCopy)
 }
 
-// copyProgress is what a follower reports about the copy that it receives or replays. It is zero if there is none.
-type copyProgress struct {
-	// Index is at or before the position of the copied rows.
-	Index  uint64
-	Sender model.NodeID
-}
+// copyProgress is what a follower reports about the copy that it receives or replays.
+type copyProgress = replicacopy.Progress
 
 // holdPlanner derives a leader's replicaLog.replicatedIndex and replicaLog.holds from the progress of its followers.
 type holdPlanner struct {
@@ -81,7 +78,7 @@ func (p *holdPlanner) runTick() {
 		case !f.isBehindLog:
 			holds = append(holds, memberHold{Hold: retention.Hold{Index: f.heldIndex, MaxBytes: p.computeMaxBytes(false)}, Node: f.node})
 		}
-		switch copyIndex := cmp.Or(f.copy.Index, leader.snapshots.findCopyIndex(f.node)); {
+		switch copyIndex := cmp.Or(f.copy.Index, leader.snapshots.FindIndex(f.node)); {
 		case copyIndex != 0:
 			f.copyHeldIndex = copyIndex
 		case f.isCaughtUp:

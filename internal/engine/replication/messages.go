@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"time"
-
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication/generation"
@@ -15,8 +13,8 @@ const (
 	kindQuery
 	kindReport
 	kindCookieRejection
-	kindSnapshotChunk
-	kindSnapshotReply
+	_ // replicacopy.KindPiece
+	_ // replicacopy.KindReply
 	kindCreatedShards
 	kindTargetQuery
 	kindTargetOffer
@@ -192,62 +190,6 @@ func (*cookieRejection) Kind() wire.Kind { return kindCookieRejection }
 func (*cookieRejection) isValid() bool { return true }
 
 func (*cookieRejection) Code(*codec.Codec) {}
-
-// chunkType is the content of a snapshotChunk. A transfer sends the types in this order,
-// except that chunkRowsPrefix may precede any chunk with rows.
-type chunkType uint8
-
-const (
-	chunkOffer chunkType = iota // no data; reserves capacity on the receiver
-	chunkMetadata
-	chunkRowsPrefix // the start of a storage.Export chunk that exceeds the credit
-	chunkRows
-	chunkLastRows
-)
-
-// snapshotChunk is one step of a snapshot transfer. The next follows its snapshotReply.
-type snapshotChunk struct {
-	Cookie   uint64
-	Transfer uint64
-	Sequence uint64
-	Index    uint64 // see copyProgress
-	Type     chunkType
-	Data     []byte
-}
-
-func (*snapshotChunk) Kind() wire.Kind { return kindSnapshotChunk }
-
-func (m *snapshotChunk) isValid() bool { return m.Type <= chunkLastRows }
-
-func (m *snapshotChunk) Code(c *codec.Codec) {
-	codec.Fixed64(c, &m.Cookie)
-	codec.Fixed64(c, &m.Transfer)
-	codec.Int(c, &m.Sequence)
-	codec.Int(c, &m.Index)
-	codec.Int(c, &m.Type)
-	codec.Bytes(c, &m.Data)
-}
-
-// snapshotReply accepts a chunk or ends the transfer. Acceptance of the last chunk
-// means that the receiver durably holds the snapshot's position.
-type snapshotReply struct {
-	Transfer   uint64
-	Sequence   uint64
-	IsAccepted bool
-	// Delay is the part of the round trip that the receiver's event loop and disk scheduler have caused.
-	Delay time.Duration
-}
-
-func (*snapshotReply) Kind() wire.Kind { return kindSnapshotReply }
-
-func (*snapshotReply) isValid() bool { return true }
-
-func (m *snapshotReply) Code(c *codec.Codec) {
-	codec.Fixed64(c, &m.Transfer)
-	codec.Int(c, &m.Sequence)
-	codec.Bool(c, &m.IsAccepted)
-	codec.Int(c, &m.Delay)
-}
 
 // createdShards carries the sender's ShardRegistry, with one bit per shard.
 type createdShards struct {

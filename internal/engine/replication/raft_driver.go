@@ -68,7 +68,7 @@ func (d *raftDriver) stopLeading() {
 	if d.leadership == nil {
 		return
 	}
-	d.snapshots.cancelOffers()
+	d.snapshots.CancelOffers() // Rows of a later term could be ahead of the receiver's term.
 	d.leadership.streams.get(d.env.self).writeOwnBacklog()
 	d.leadership.streams.removeAll()
 	d.leadership, d.confirmations = nil, confirmationQueue{}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
+	"github.com/edgechase/edgechase/internal/engine/replication/replicacopy"
 	"github.com/edgechase/edgechase/internal/engine/replication/retention"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -47,7 +48,7 @@ type replica struct {
 	recovery     recovery
 	checkpointer checkpointer
 	sender       snapshotSender
-	receiver     snapshotReceiver
+	receiver     replicacopy.Receiver
 	issuer       tokenIssuer
 }
 
@@ -59,7 +60,7 @@ type replicaDependencies struct {
 	retained        *retention.Log
 	rows            storage.Replica
 	replicas        *replicaSet
-	snapshots       *snapshotScheduler
+	snapshots       *replicacopy.Scheduler
 	history         historyKeeper
 	learnMembership func(committed *membership)
 }
@@ -87,8 +88,8 @@ func newReplica(given replicaDependencies) *replica {
 		registry: given.options.Registry, onAdmitted: r.joinGroup, history: given.history,
 	}
 	r.checkpointer = checkpointer{env: env, log: log, applier: &r.applier}
-	r.sender = snapshotSender{env: env, driver: &r.driver, scheduler: given.snapshots}
-	r.receiver = snapshotReceiver{env: env, shard: given.state.shard, scheduler: given.snapshots, rows: given.rows, target: r}
+	r.sender = snapshotSender{Sender: replicacopy.MakeSender(given.snapshots, &r.sender), env: env, driver: &r.driver}
+	r.receiver = replicacopy.MakeReceiver(given.snapshots, given.state.shard, given.rows, snapshotTarget{r})
 	r.issuer = tokenIssuer{env: env, log: log, peers: peers, stopReplica: r.stopIfRecovered}
 	r.applier.machine = given.options.NewStateMachine(given.state.shard, group{&r.driver, given.options.Registry}, given.rows)
 	return r
@@ -129,64 +130,6 @@ func (r *replica) joinGroup(hasLeader bool) {
 	}
 }
 
-func (r *replica) isFollowing(node model.NodeID) bool {
-	return r.canImport() && r.election.leader == node
-}
-
-func (r *replica) canImport() bool {
-	return r.phase == replicaRunning && r.driver.leadership == nil && r.applier.replay == nil && r.env.syncs.isComplete(r.recovery.admissionSync)
-}
-
-func (r *replica) getCopyProgress() copyProgress {
-	if replay := r.applier.replay; replay != nil {
-		return copyProgress{Index: replay.applied.Index, Sender: r.env.self}
-	}
-	return r.receiver.getProgress()
-}
-
-// isInRetainedLog reports whether the entries after index have left the memory, but can be read.
-func (r *replica) isInRetainedLog(index uint64) bool {
-	return r.log.retained.GetBaseIndex() <= index && index < r.log.memory.base.Index
-}
-
-// beginInstall accepts a position that the replica already holds only to replace damaged rows.
-func (r *replica) beginInstall(received position) (isAccepted bool) {
-	r.driver.flush()
-	isInLog := r.log.memory.hasPosition(received) || r.isInRetainedLog(received.Index)
-	isNew := !isInLog && received.Index > r.log.getCommitIndex()
-	// The log on disk may start after received. A crash before the next checkpoint then leaves the replica without rows.
-	isRepair := isInLog && r.applier.getDamage() != storage.DamageNone
-	if r.phase == replicaClosed || !isNew && !isRepair {
-		return false
-	}
-	r.changePhase(replicaRunning, replicaInstalling)
-	r.stopRaft()
-	return true
-}
-
-// finishInstall keeps a log that continues past the snapshot, because its entries were acknowledged.
-// Any other log is discarded, here or, after a crash, at the next start.
-func (r *replica) finishInstall(received *checkpoint) {
-	r.changePhase(replicaInstalling, replicaRunning)
-	if err := r.applier.restoreMachine(received); err != nil {
-		r.env.context.Logger.Error("cannot load the received snapshot", "shard", r.log.state.shard, "error", err)
-	}
-	r.env.stats.SnapshotsInstalled++
-	r.checkpointer.recordDurable(received.applied)
-	if received.applied.Index < r.log.memory.base.Index {
-		if r.applier.hasRows {
-			r.startReplay(received)
-		}
-		r.driver.start()
-		return
-	}
-	r.log.moveTo(received.applied, received.membership)
-	r.log.discardUnusableEntries()
-	r.recovery.checkCatchUp()
-	r.driver.start()
-	r.learnMembership(&received.membership)
-}
-
 // stopIfRecovered refuses while the log may lack entries that an earlier incarnation acknowledged.
 func (r *replica) stopIfRecovered() (isStopped bool) {
 	if r.phase != replicaRunning || r.recovery.phase != recoveryComplete {
@@ -194,7 +137,7 @@ func (r *replica) stopIfRecovered() (isStopped bool) {
 	}
 	r.changePhase(replicaRunning, replicaStopped)
 	r.stopRaft()
-	r.receiver.abort()
+	r.receiver.Abort()
 	return true
 }
 
@@ -203,7 +146,7 @@ func (r *replica) restartRecovery() {
 	if r.phase == replicaRunning {
 		r.changePhase(replicaRunning, replicaQuerying)
 		r.stopRaft()
-		r.receiver.abort()
+		r.receiver.Abort()
 	}
 	if r.phase == replicaQuerying {
 		r.peers.incarnation, r.peers.round, r.peers.known = r.env.generateID(), roundRevoke, nil
@@ -214,7 +157,7 @@ func (r *replica) restartRecovery() {
 // stopRaft also ends the exports, which must not outlast the rows.
 func (r *replica) stopRaft() {
 	r.driver.stop()
-	r.sender.cancelAll()
+	r.sender.CancelAll()
 }
 
 func (r *replica) close() {
@@ -222,7 +165,7 @@ func (r *replica) close() {
 	r.phase = replicaClosed
 	r.env.workingSets[r.log.state.shard] = nil
 	r.stopRaft()
-	r.receiver.abort()
+	r.receiver.Abort()
 	r.peers.isClosed = true
 	r.applier.close()
 }
@@ -237,7 +180,7 @@ func (r *replica) markTouched() {
 
 // runTick runs once per heartbeat interval, with no Ready unhandled.
 func (r *replica) runTick() {
-	r.receiver.runTick()
+	r.receiver.RunTick()
 	r.history.publishHistory()
 	r.recovery.runTick()
 	r.issuer.sendRequests()
@@ -307,7 +250,7 @@ func (r *replica) handleReport(sender *peer, message *report) {
 // must flush first, so that no message meant for that incarnation is sent to the new one.
 func (r *replica) replaceIncarnation(remote *peer, incarnation uint64) {
 	r.peers.replaceIncarnation(remote, incarnation)
-	r.sender.cancel(remote.node)
+	r.sender.Cancel(remote.node)
 	if leader := r.driver.leadership; leader != nil && r.log.membership.hasMember(remote.node) {
 		leader.resetFollower(remote.node)
 	}

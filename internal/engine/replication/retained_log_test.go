@@ -207,10 +207,10 @@ func TestFormerLeaderEndsItsSnapshotToARemovedMember(t *testing.T) {
 	c.runFor(time.Second)
 	c.getNode(1).host.SetDraining(true)
 	c.waitUntil(time.Second, func() bool { return c.areShardsServingWithout(c.getNode(1)) })
-	require.Len(t, c.getNode(1).host.snapshots.outgoing, 1)
+	require.Equal(t, 1, c.getNode(1).host.snapshots.CountOutgoing())
 	c.getNode(4).crash()
 	require.NoError(t, c.findServingMachine(0).node.host.ChangeReplicas(0, []model.NodeID{1, 2, 3}))
-	c.waitUntil(time.Second, func() bool { return len(c.getNode(1).host.snapshots.outgoing) == 0 })
+	c.waitUntil(time.Second, func() bool { return c.getNode(1).host.snapshots.CountOutgoing() == 0 })
 }
 
 func TestRepairSurvivesAFaultDuringItsReplay(t *testing.T) {

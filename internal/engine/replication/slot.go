@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/replicacopy"
 	"github.com/edgechase/edgechase/internal/engine/replication/retention"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -17,7 +18,7 @@ type slot struct {
 	env       *environment
 	options   *Options
 	replicas  *replicaSet
-	snapshots *snapshotScheduler
+	snapshots *replicacopy.Scheduler
 	shard     model.ShardID
 
 	state    durableState

@@ -12,11 +12,11 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// copyLargeRows wipes a follower, and returns the sizes of the chunks that give it the leader's rows again.
-func copyLargeRows(t *testing.T, byteDelay time.Duration) (chunkSizes []int) {
+// copyLargeRows wipes a follower, and returns the frames that give it the leader's rows again.
+func copyLargeRows(t *testing.T, networkDelay, byteDelay time.Duration) []bulkFrame {
 	const rowCount = 24
 	c := newSettledCluster(t, 1, 3, 1)
-	c.networkJitter, c.bulkByteDelay = 0, byteDelay
+	c.networkDelay, c.networkJitter, c.bulkByteDelay = networkDelay, 0, byteDelay
 	c.runFor(5 * time.Second) // The log no longer has its first entry.
 	c.isLoadStopped = true
 	leader := c.findServingMachine(0)
@@ -25,7 +25,7 @@ func copyLargeRows(t *testing.T, byteDelay time.Duration) (chunkSizes []int) {
 		leader.rows.Write(fmt.Append(nil, "large", index), model.Value{Exists: true, Data: makeValue(index)})
 	}
 	follower := c.getNode(leader.node.id%3 + 1)
-	c.bulkFrameSizes = nil
+	c.bulkFrames = nil
 	follower.restartWithDisk(newTestDisk())
 	c.runFor(20 * time.Second)
 	for index := range rowCount {
@@ -34,11 +34,31 @@ func copyLargeRows(t *testing.T, byteDelay time.Duration) (chunkSizes []int) {
 		c.runFor(100 * time.Millisecond)
 		require.True(t, bytes.Equal(makeValue(index), actual.Data), "row %d has %d bytes", index, len(actual.Data))
 	}
-	return c.bulkFrameSizes
+	return c.bulkFrames
 }
 
-func TestSnapshotChunksFollowTheBandwidthOfTheLink(t *testing.T) {
-	const slowByteDelay = time.Second / (4 << 20)
-	require.GreaterOrEqual(t, slices.Max(copyLargeRows(t, 0)), 1<<20)
-	require.Less(t, time.Duration(slices.Max(copyLargeRows(t, slowByteDelay)))*slowByteDelay, 50*time.Millisecond)
+func TestSnapshotFillsTheLinkWithoutALongQueue(t *testing.T) {
+	for _, link := range []struct {
+		bytesPerSecond time.Duration
+		delay          time.Duration
+		minUtilization float64
+	}{
+		{4 << 20, time.Millisecond, 0.85},
+		{125 << 20, 1500 * time.Microsecond, 0.85},
+		{25 << 20, 10 * time.Millisecond, 0.6}, // Each drain of the window takes several round trips.
+	} {
+		t.Run(fmt.Sprint(int(link.bytesPerSecond>>20), " MiB/s"), func(t *testing.T) {
+			byteDelay := time.Second / link.bytesPerSecond
+			frames := copyLargeRows(t, link.delay, byteDelay)
+			frames = slices.DeleteFunc(frames, func(frame bulkFrame) bool { return frame.byteCount < 1<<10 })
+			frames = frames[len(frames)/2:] // The window has grown by then.
+			var busyTime time.Duration
+			for _, frame := range frames {
+				busyTime += time.Duration(frame.byteCount) * byteDelay
+				require.Less(t, frame.delay, 50*time.Millisecond+4*link.delay) // A growing window overshoots for two round trips.
+			}
+			first, last := frames[0], frames[len(frames)-1]
+			require.Greater(t, busyTime.Seconds()/(last.sendTime+last.delay-first.sendTime-first.delay).Seconds(), link.minUtilization)
+		})
+	}
 }

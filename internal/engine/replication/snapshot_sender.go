@@ -1,59 +1,40 @@
 package replication
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/engine/replication/replicacopy"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
 )
+
+// copyReply is a controlMessage.
+type copyReply struct{ replicacopy.Reply }
+
+func (m *copyReply) isValid() bool { return m.IsValid() }
 
 // repairRetryTicks separates the snapshots that are offered to one damaged follower.
 const repairRetryTicks = 10
 
 // snapshotSender sends a replica's rows to the members whose next entry is no longer retained, and to those whose rows are damaged.
 // Only a leader starts a transfer. It continues under later leaders, because the rows are committed.
+// It implements replicacopy.Source.
 type snapshotSender struct {
-	env       *environment
-	driver    *raftDriver
-	scheduler *snapshotScheduler
-
-	// transfers has at most one element per member. Each is also in scheduler.outgoing.
-	transfers []*outgoingSnapshot
-}
-
-func (s *snapshotSender) findTransfer(node model.NodeID) *outgoingSnapshot {
-	for _, transfer := range s.transfers {
-		if transfer.receiver.node == node {
-			return transfer
-		}
-	}
-	return nil
-}
-
-// findCopyIndex returns copyProgress.Index of the transfer to node, or 0 if none has started.
-func (s *snapshotSender) findCopyIndex(node model.NodeID) uint64 {
-	if transfer := s.findTransfer(node); transfer != nil {
-		return transfer.chunk.Index
-	}
-	return 0
+	replicacopy.Sender
+	env    *environment
+	driver *raftDriver
 }
 
 // enqueue sends nothing from damaged rows, whose export would fail, and replaces no copy from another replica.
 func (s *snapshotSender) enqueue(receiver *follower) {
 	switch node := receiver.node; {
-	case s.findTransfer(node) != nil:
+	case s.HasTransfer(node):
 	case !s.driver.log.membership.hasMember(node): // its silence is not counted, so the transfer would block others until its timeout
 	case !receiver.isResponsive() || s.driver.applier.getDamage() != storage.DamageNone || receiver.copy.Index != 0 && receiver.copy.Sender != s.env.self:
 		s.reportEnd(node)
 	default:
-		transfer := &outgoingSnapshot{
-			sender: s, receiver: s.driver.peers.get(node), credit: credit.NewBulk(s.env.context, node), chunk: snapshotChunk{Transfer: s.env.generateID()},
-		}
-		s.transfers = append(s.transfers, transfer)
-		s.scheduler.add(transfer)
+		s.Enqueue(node, s.env.generateID())
 	}
 }
 
@@ -80,15 +61,6 @@ func (s *snapshotSender) recordInstalled(node model.NodeID, index uint64) {
 	}
 }
 
-// finish ends transfer, complete or not.
-func (s *snapshotSender) finish(transfer *outgoingSnapshot) {
-	transfer.close()
-	isFinished := func(other *outgoingSnapshot) bool { return other == transfer }
-	s.transfers = slices.DeleteFunc(s.transfers, isFinished)
-	s.scheduler.outgoing = slices.DeleteFunc(s.scheduler.outgoing, isFinished)
-	s.reportEnd(transfer.receiver.node)
-}
-
 // reportEnd lets the library probe node again, unless it waits for a logSearch.
 func (s *snapshotSender) reportEnd(node model.NodeID) {
 	if leader := s.driver.leadership; leader != nil && leader.streams.findSearching(node) == nil {
@@ -96,23 +68,35 @@ func (s *snapshotSender) reportEnd(node model.NodeID) {
 	}
 }
 
-// cancelOffers ends the transfers that have no export yet. Rows of a later term could be ahead of the receiver's term.
-func (s *snapshotSender) cancelOffers() {
-	for _, transfer := range slices.Clone(s.transfers) {
-		if transfer.export == nil {
-			s.finish(transfer)
-		}
+func (s *snapshotSender) GetAppliedIndex() uint64 { return s.driver.log.applied.Index }
+
+func (s *snapshotSender) OpenExport() (metadata []byte, rows storage.Export) {
+	source := s.driver.applier
+	metadata = source.saveMachine(source.log.applied, source.log.membership)
+	return metadata, source.rows.OpenExport()
+}
+
+func (s *snapshotSender) SendPiece(node model.NodeID, piece *replicacopy.Piece) {
+	piece.Cookie = s.driver.peers.get(node).outgoingCookie
+	s.env.stats.SnapshotBytesSent += uint64(s.env.context.SendOnLane(node, wire.LaneBulk, wire.Route(s.driver.log.state.shard), piece))
+}
+
+func (s *snapshotSender) ShouldAbandon(node model.NodeID, silentTicks int, isComplete bool) bool {
+	switch leader := s.driver.leadership; {
+	case !s.driver.log.membership.hasMember(node): // Another leader may have removed it.
+		return true
+	case leader == nil:
+		return silentTicks > s.env.syncs.stallTicks
+	case isComplete:
+		return leader.followers.get(node).unresponsiveTicks > s.env.syncs.stallTicks
+	default:
+		return leader.followers.get(node).unresponsiveTicks > s.env.electionTicks
 	}
 }
 
-func (s *snapshotSender) cancel(node model.NodeID) {
-	if transfer := s.findTransfer(node); transfer != nil {
-		s.finish(transfer)
+func (s *snapshotSender) FinishCopy(node model.NodeID, index uint64, isInstalled bool) {
+	if isInstalled {
+		s.recordInstalled(node, index)
 	}
-}
-
-func (s *snapshotSender) cancelAll() {
-	for len(s.transfers) > 0 {
-		s.finish(s.transfers[0])
-	}
+	s.reportEnd(node)
 }

@@ -137,7 +137,7 @@ func getRole(r *replica) Role {
 // CanReadRows reports whether shard has a replica here that has rows, and is not replacing them by a snapshot.
 func (h *Host) CanReadRows(shard model.ShardID) bool {
 	r := h.findReplica(shard)
-	return r != nil && r.applier.hasRows && !r.receiver.isActive() && !r.recovery.isRefused
+	return r != nil && r.applier.hasRows && !r.receiver.IsActive() && !r.recovery.isRefused
 }
 
 // CountMovableLeaders returns the number of shards that the Host leads and another voter would accept.
