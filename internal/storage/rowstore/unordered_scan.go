@@ -158,7 +158,7 @@ func (s *unorderedScan) listRows() (err error) {
 	if err != nil {
 		return err
 	}
-	defer s.stored.Close() // Its error has been returned.
+	defer func() { _ = s.stored.Close() }() // Its error has been returned.
 	for s.dirty.seekRange(s.keys); s.dirty.key != nil; s.dirty.advance() {
 		if s.dirty.value.Exists && !s.addRow(s.dirty.key, s.dirty.value.Data) {
 			return nil
@@ -263,7 +263,7 @@ func (p *scanPass) readFile(info valuefile.Info, entries []liveEntry) error {
 	if err != nil {
 		return err
 	}
-	defer blocks.Close() // Closing a read-only file loses nothing.
+	defer func() { _ = blocks.Close() }() // Closing a read-only file loses nothing.
 	slices.Sort(entries)
 	var rows []storage.Record
 	for len(entries) > 0 {
