@@ -18,36 +18,32 @@ func (o *creditOutput) GetPlacement() *pb.Placement { return o.placement.Load() 
 
 // HasCallback implements begincredit.Stream.
 func (o *creditOutput) HasCallback(handle uint64) bool {
-	return o.connection.pipelines.findHandleOwner(handle) != nil
+	return !o.handles.findSlot(handle).attempt.isBlocking
 }
 
 // SendCall implements begincredit.Stream.
-func (o *creditOutput) SendCall(call *pb.Call) (isSent bool) {
-	s := (*stream)(o)
-	if isSent = s.queueCall(call, call.Class); isSent {
-		s.lateSequences[call.Handle] = call.TxnSequence
-	}
-	return isSent
-}
+func (o *creditOutput) SendCall(call *pb.Call) (isSent bool) { return (*stream)(o).queueCall(call) }
 
 // DeliverReply implements begincredit.Stream.
 func (o *creditOutput) DeliverReply(reply *pb.Reply) {
 	encoded, _ := reply.MarshalVT() // It has no field that can fail.
-	if pipeline := o.connection.pipelines.findOwner(encoded); pipeline != nil {
-		pipeline.queueReply(encoded)
-	} else if replies, isPending := o.pending[reply.Handle]; isPending {
-		delete(o.pending, reply.Handle)
-		replies <- encoded
+	if accepted, isDue := (*stream)(o).acceptReply(encoded); isDue {
+		accepted.executor.queueReply(accepted.queuedReply)
 	}
 }
 
 // submitCall needs s.mutex. It returns false if call is not sent and gets no reply.
-func (s *stream) submitCall(call *pb.Call, class string) (isAccepted bool) {
+func (s *stream) submitCall(call *pb.Call) (isAccepted bool) {
+	switch call.Operation {
+	case pb.Operation_OPERATION_CANCEL, pb.Operation_OPERATION_SUSPEND, pb.Operation_OPERATION_RESUME: // They have no reply of their own.
+	default:
+		s.handles.findSlot(call.Handle).isReplyDue = true
+	}
 	if call.TxnSequence = 0; s.credits.InterceptCall(call) {
 		s.scheduleCreditTimer()
 		return true
 	}
-	if isAccepted = s.queueCall(call, class); !isAccepted {
+	if isAccepted = s.queueCall(call); !isAccepted {
 		s.credits.ReturnCredit(call.Handle, nil)
 	}
 	return isAccepted

@@ -45,12 +45,61 @@ func TestQueuedCallReachesTheNodeBeforeItsLockTimeout(t *testing.T) {
 	require.NoError(t, queued.waitForResult())
 }
 
+// takeTxnCredit uses the only Txn credit of class. Its node withholds the reply until the next response after returnCredit.
+func takeTxnCredit(t *testing.T, class string) (store *client.Client, node *fakeNode, returnCredit func()) {
+	withheld := make(chan *pb.Reply, 1)
+	node = &fakeNode{initialCreditCount: 1, intercept: func(call *pb.Call, reply *pb.Reply) *pb.Reply {
+		if call.Label != "holder" {
+			return reply
+		}
+		withheld <- reply
+		return nil
+	}}
+	store = connectToFakes(t, client.Options{}, node)
+	startDelete(t.Context(), store, client.TxnOptions{Class: class, Label: "holder"})
+	reply := <-withheld
+	return store, node, func() { node.lateReply.Store(reply) }
+}
+
+func startDelete(ctx context.Context, store *client.Client, options client.TxnOptions) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- store.Begin(options).Delete(ctx, "key") }()
+	return result
+}
+
+func waitForBacklog(t *testing.T, node *fakeNode, callCount uint32) {
+	t.Helper()
+	require.Eventually(t, func() bool { return node.backlogCount.Load() == callCount }, testTimeout, time.Millisecond)
+}
+
+func TestFirstCallsOfTxnsStayInTheClientUntilACreditReturns(t *testing.T) {
+	t.Parallel()
+	store, node, returnCredit := takeTxnCredit(t, "flood")
+	ctx, cancel := context.WithCancel(t.Context())
+	queued, canceled := startDelete(t.Context(), store, client.TxnOptions{Class: "flood"}), startDelete(ctx, store, client.TxnOptions{Class: "flood"})
+	waitForBacklog(t, node, 2)
+	cancel()
+	require.ErrorIs(t, <-canceled, context.Canceled)
+	require.NoError(t, putRow(t.Context(), store, client.TxnOptions{Class: "bystander"}))
+	require.EqualValues(t, 2, node.beginCount.Load())
+
+	returnCredit()
+	require.NoError(t, <-queued)
+	require.EqualValues(t, 3, node.beginCount.Load())
+}
+
+func TestQueuedCallOfATxnReachesTheNodeBeforeItsLockTimeout(t *testing.T) {
+	t.Parallel()
+	store, _, _ := takeTxnCredit(t, "burst")
+	require.NoError(t, store.Begin(client.TxnOptions{Class: "burst"}).Delete(t.Context(), "key", client.WithLockTimeout(300*time.Millisecond)))
+}
+
 func TestQueuedPipelinedCallMovesWithoutALookup(t *testing.T) {
 	t.Parallel()
 	var nodes []*fakeNode
 	for range 2 {
 		nodes = append(nodes, &fakeNode{
-			initialCreditCount: 1, timestamp: 1, reservedIDs: &pb.ReservedIDs{FirstSequence: 100, Count: 1000},
+			initialCreditCount: 1, reservedIDs: &pb.ReservedIDs{FirstSequence: 100, Count: 1000},
 			intercept: func(call *pb.Call, reply *pb.Reply) *pb.Reply {
 				if len(call.Steps) > 0 && len(call.PreviousTxnIds) == 0 {
 					reply.Outcome = pb.Outcome_OUTCOME_COMMITTED
@@ -108,7 +157,7 @@ func TestQueuedPipelinedCallIsResolvedByTheIDThatItWasSentWith(t *testing.T) {
 func TestBacklogFollowsItsLeaderToAnotherNode(t *testing.T) {
 	t.Parallel()
 	const backlogCount = 300
-	previous, leader := &fakeNode{initialCreditCount: 1, timestamp: 1}, &fakeNode{timestamp: 1}
+	previous, leader := &fakeNode{initialCreditCount: 1}, &fakeNode{}
 	previous.intercept = func(*pb.Call, *pb.Reply) *pb.Reply { return nil }
 	previous.leaders, leader.leaders = []*fakeNode{leader}, []*fakeNode{leader}
 	leader.isAvoided.Store(true)
@@ -122,9 +171,10 @@ func TestBacklogFollowsItsLeaderToAnotherNode(t *testing.T) {
 		txn.Lock([]string{"key"}, client.Shared, client.LockOption{})
 		go func() { results <- store.Begin(client.TxnOptions{Class: "flood"}).Delete(t.Context(), "key") }()
 	}
+	const queuedCount = 2 * (backlogCount - 1) // One call of each kind has a credit.
+	waitForBacklog(t, previous, queuedCount)
 	leader.isAvoided.Store(false)
-	// A Txn may begin on the new leader, and one call of each kind has a credit.
-	for resultCount := 0; resultCount < 2*backlogCount-2; {
+	for resultCount := 0; resultCount < queuedCount; {
 		select {
 		case callback := <-callbacks:
 			callback()

@@ -5,8 +5,6 @@ import (
 	"context"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
-	"github.com/edgechase/edgechase/internal/base/bufferpool"
-	"github.com/edgechase/edgechase/internal/base/failover"
 )
 
 // LockMode is Shared or Exclusive.
@@ -34,100 +32,130 @@ type ResultHandler func(rows []Row, err error)
 type AsyncTxn struct {
 	pipeline *Pipeline
 	handler  ResultHandler
-	// awaited is the operation whose reply is due, or unspecified.
-	awaited       pb.Operation
-	isCanceled    bool
-	keyCount      int
-	firstWriteKey string
-	// stopWaiting is set while the first call waits for a usable node, the upload window or a cancelCheck.
-	stopWaiting context.CancelFunc
-	// upload is the share of the upload window that the commit in progress has.
-	upload *upload
-	// encodedCall is the awaited call. isCallInactive is failover.PendingCall.IsInactive.
-	encodedCall    []byte
-	isCallInactive bool
-	state          Txn
+	// isInCall is set while a method runs. Its result must wait for a later callback.
+	isInCall bool
+	attempt  attempt
 }
 
 // NewTxn returns a reusable transaction. Call Begin before each attempt.
 func (p *Pipeline) NewTxn(handler ResultHandler) *AsyncTxn {
-	return &AsyncTxn{pipeline: p, handler: handler, state: Txn{client: p.client, err: ErrTxnDone}}
+	t := &AsyncTxn{pipeline: p, handler: handler}
+	t.attempt = attempt{client: p.client, executor: p, receiver: t, callContext: context.Background(), err: ErrTxnDone}
+	return t
 }
 
 // Begin starts an attempt. It panics if the previous attempt is still open on a node.
 func (t *AsyncTxn) Begin(options TxnOptions) {
-	if t.state.stream != nil {
+	a := &t.attempt
+	if a.stream != nil {
 		panic("client: AsyncTxn.Begin called before the previous attempt ended")
 	}
-	previous := t.state.client.failedAttempts.takeAttempts(options.Age)
+	previous := a.client.failedAttempts.takeAttempts(options.Age)
 	if options.Age != 0 && options.Age == t.Age() { // Another transaction with that age may have taken the entry.
-		previous = t.state.previous.mergeAttempts(previous)
+		previous = a.previous.mergeAttempts(previous)
 	}
-	t.state.options, t.state.id, t.state.err, t.isCanceled = options, "", options.validate(), false
-	t.state.resume.Reset()
-	t.state.inheritAttempts(previous)
-	t.state.firstCall, t.state.hasOutcomeReply, t.state.hasUnconfirmedRollback = callShards{}, false, false
-	t.isCallInactive, t.state.idle, t.state.resumeNode = false, idlePeriod{}, 0
-	t.state.lockPoint, t.state.contendedKey, t.state.isProvisional = 0, t.state.contendedKey[:0], false
+	a.begin(options, previous)
+	a.err = options.validate()
 }
 
 // ID is as for Txn.
-func (t *AsyncTxn) ID() string { return t.state.ID() }
+func (t *AsyncTxn) ID() string { return t.attempt.id }
 
 // Age is as for Txn.
-func (t *AsyncTxn) Age() uint64 { return t.state.Age() }
+func (t *AsyncTxn) Age() uint64 { return t.attempt.options.Age }
 
 // LockPoint returns a cluster time at which the attempt held all its locks. Conflicting transactions
 // that commit are serialized in that order. It is 0 after a CommitSteps that returned no rows.
-func (t *AsyncTxn) LockPoint() uint64 { return t.state.lockPoint }
+func (t *AsyncTxn) LockPoint() uint64 { return t.attempt.lockPoint }
 
 // GetResumeNode returns the ID of the node to which the attempt was last moved, or 0 if it never was.
-func (t *AsyncTxn) GetResumeNode() int { return int(t.state.resumeNode) }
+func (t *AsyncTxn) GetResumeNode() int { return int(t.attempt.resumeNode) }
+
+// Lock acquires or upgrades the locks on distinct keys, and reads their rows.
+// The values are committed ones, unless TxnOptions.AcceptProvisional is set.
+func (t *AsyncTxn) Lock(keys []string, mode LockMode, option LockOption) {
+	t.attempt.options.setDefaultClass()
+	t.runCall(checkKeys(keys), func() { t.attempt.startLock(newLockRequest(keys, mode), keys[0], option) })
+}
+
+// LockInOrder is Lock with one mode for each key. It acquires the locks in the order of keys.
+func (t *AsyncTxn) LockInOrder(keys []string, modes []LockMode, option LockOption) {
+	t.attempt.options.setDefaultClass()
+	t.runCall(checkKeys(keys), func() {
+		request := newLockRequest(keys, Shared)
+		request.call.Operation = pb.Operation_OPERATION_LOCK_IN_ORDER
+		for _, mode := range modes {
+			request.call.Exclusive = append(request.call.Exclusive, mode == Exclusive)
+		}
+		t.attempt.startLock(request, keys[0], option)
+	})
+}
 
 // Commit applies writes, whose keys must be locked exclusively. A lost reply is resolved as by Txn.Commit.
 // Without writes, it validates the reads like Txn.ValidateAndRollback.
 func (t *AsyncTxn) Commit(writes []Write) {
-	if err := cmp.Or(t.state.err, t.getCanceledError(), t.checkWrites(writes)); err != nil || t.state.stream == nil {
-		t.postEnd(err)
-		return
-	}
-	request := t.newCommitRequest(writes)
-	defer request.release()
-	t.chargeCommit(&request.call)
-	t.sendCall(&request.call)
+	t.runCall(t.checkWrites(writes), func() { t.attempt.startCommit(t.newCommitRequest(writes)) })
 }
 
-func (t *AsyncTxn) newCommitRequest(writes []Write) *request {
-	request := newRequest(pb.Operation_OPERATION_COMMIT)
-	t.firstWriteKey = ""
-	for _, write := range writes {
-		t.firstWriteKey = request.addCommitWrite(write.Key, write.Row, t.firstWriteKey, t.state.contendedKey)
-	}
-	return request
+// CommitSteps is Txn.CommitSteps, with writes as for Commit. Its result ends the transaction.
+func (t *AsyncTxn) CommitSteps(writes []Write, steps []Step, option LockOption) {
+	t.attempt.options.setDefaultClass()
+	t.runCall(cmp.Or(t.checkWrites(writes), checkSteps(steps)), func() { t.attempt.startSteps(t.newCommitRequest(writes), steps, option) })
 }
 
 // Rollback releases the locks. Its result is never an error, and does not show that the rows
 // read were consistent. Before reporting an error that depends on them, call Commit(nil) instead.
-func (t *AsyncTxn) Rollback() {
-	call := &pb.Call{Handle: t.state.handle, Operation: pb.Operation_OPERATION_ROLLBACK}
-	t.state.endIdlePeriod()
-	t.state.hasUnconfirmedRollback = t.state.stream != nil
-	if t.state.stream != nil && t.state.stream.sendClassCall(call, t.state.options.Class) {
-		t.awaited = call.Operation
+func (t *AsyncTxn) Rollback() { t.runCall(nil, t.attempt.startRollback) }
+
+// Cancel makes the Lock in progress, or else the next Lock or Commit, end with ErrCanceled,
+// unless the node has already ended the transaction. It has no result of its own.
+func (t *AsyncTxn) Cancel() {
+	a, timeout := &t.attempt, cancelConfirmationTimeout
+	if a.primaryKey != "" {
+		timeout = a.client.options.OutcomeTimeout
+	}
+	t.runCall(nil, func() { a.cancel(ErrCanceled, timeout) })
+}
+
+// runCall ends the attempt if argumentErr is not nil, and otherwise runs start.
+func (t *AsyncTxn) runCall(argumentErr error, start func()) {
+	if t.isInCall = true; argumentErr != nil {
+		t.attempt.abandon(cmp.Or(t.attempt.err, t.attempt.cancelErr, argumentErr))
 	} else {
-		t.postEnd(nil)
+		start()
+	}
+	t.isInCall = false
+}
+
+func (t *AsyncTxn) handleResult(rows []*pb.Row, err error) {
+	if t.isInCall { // No reply has arrived, so there are no rows.
+		t.pipeline.post(func() { t.handler(nil, err) })
+	} else {
+		t.handler(t.pipeline.convertRows(rows), err)
 	}
 }
 
-func (t *AsyncTxn) getCanceledError() error {
-	if t.isCanceled {
-		return ErrCanceled
+func (t *AsyncTxn) newCommitRequest(writes []Write) *request {
+	request := newRequest(pb.Operation_OPERATION_COMMIT)
+	for _, write := range writes {
+		request.addWrite(write.Key, write.Row, t.attempt.contendedKey)
 	}
-	return nil
+	return request
+}
+
+func checkKeys(keys []string) error {
+	if len(keys) == 0 {
+		return &LimitError{"the call has no keys"}
+	}
+	err := checkLimit("key count", len(keys), MaxTxnLocks)
+	for _, key := range keys {
+		err = cmp.Or(err, checkKey(key))
+	}
+	return err
 }
 
 func (t *AsyncTxn) checkWrites(writes []Write) error {
-	if len(writes) > 0 && t.state.stream == nil {
+	if len(writes) > 0 && t.attempt.stream == nil {
 		return &LimitError{"the transaction writes but holds no lock"}
 	}
 	writeBytes := 0
@@ -138,82 +166,4 @@ func (t *AsyncTxn) checkWrites(writes []Write) error {
 		checkLimit("write count", len(writes), MaxTxnLocks),
 		checkLimit("transaction write size in bytes", writeBytes, MaxTxnWriteBytes),
 	)
-}
-
-func (t *AsyncTxn) sendCall(call *pb.Call) {
-	call.Handle = t.state.handle
-	t.state.endIdlePeriod()
-	t.keepCall(call)
-	t.isCallInactive = !t.state.stream.sendClassCall(call, t.state.options.Class)
-	t.state.stream.connection.pacer.expediteHolder(&t.state)
-	if !t.isCallInactive || t.canResume() {
-		t.awaited = call.Operation
-	} else {
-		t.postEnd(t.state.stream.connection.makeLossError(ErrLockLost))
-	}
-}
-
-func (t *AsyncTxn) isAwaitingReply() bool {
-	return t != nil && t.awaited != pb.Operation_OPERATION_UNSPECIFIED
-}
-
-// handleReply completes the awaited call. reply is nil if it was lost.
-func (t *AsyncTxn) handleReply(reply *pb.Reply) {
-	operation := t.awaited
-	t.awaited = pb.Operation_OPERATION_UNSPECIFIED
-	switch operation {
-	case pb.Operation_OPERATION_COMMIT:
-		t.handleCommitReply(reply)
-	case pb.Operation_OPERATION_COMMIT_STEPS:
-		t.handleStepsReply(reply)
-	case pb.Operation_OPERATION_ROLLBACK:
-		t.state.recordRollbackReply(reply)
-		t.end(nil)
-	default:
-		t.handleLockReply(reply)
-	}
-}
-
-func (t *AsyncTxn) handleCommitReply(reply *pb.Reply) {
-	switch {
-	case reply.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED:
-		t.endWithRows(t.pipeline.convertRows(reply), nil)
-	case failover.NeedsLookup(reply, t.firstWriteKey):
-		t.state.resume.Disable()
-		failed := t.state.stream
-		go func() { t.postEnd(t.state.resolveCommit(context.Background(), failed, t.firstWriteKey)) }()
-	default:
-		t.end(t.state.makeCommitError(reply))
-	}
-}
-
-// postEnd calls abandon in a later callback. It is safe on any goroutine.
-func (t *AsyncTxn) postEnd(err error) {
-	t.pipeline.post(func() { t.abandon(err) })
-}
-
-// abandon ends the transaction, on the node too, without waiting for a reply.
-func (t *AsyncTxn) abandon(err error) {
-	t.awaited = pb.Operation_OPERATION_UNSPECIFIED
-	t.stopWaitingForNode()
-	t.state.sendCancel()
-	t.end(err)
-}
-
-func (t *AsyncTxn) end(err error) { t.endWithRows(nil, err) }
-
-func (t *AsyncTxn) endWithRows(rows []Row, err error) {
-	if t.isCanceled && isFault(err) {
-		err = makeCancelError(ErrCanceled, nil)
-	}
-	err = t.state.applyIdleTimeout(err)
-	t.state.stopWatchdog()
-	t.finishUpload(err)
-	if t.state.stream != nil {
-		t.pipeline.handles.freeHandle(t.state.handle)
-	}
-	t.encodedCall = bufferpool.Reset(t.encodedCall, maxRetainedCallBytes)
-	t.state.hasAsyncCancel = t.isCanceled
-	_ = t.state.end(cmp.Or(err, ErrTxnDone))
-	t.handler(rows, err)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"iter"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -12,29 +13,29 @@ const (
 	backlogMoveInterval              = 500 * time.Millisecond
 )
 
-// findLeaderElsewhere returns the stream that leads the first call of t, or nil unless that is usable and on another node than current.
-func (r *routes) findLeaderElsewhere(t *Txn, current *stream) *stream {
-	if int(t.routingShard) >= len(r.leaders) {
+// findLeaderElsewhere returns the stream that leads the first call of a, or nil unless that is usable and on another node than current.
+func (r *routes) findLeaderElsewhere(a *attempt, current *stream) *stream {
+	if int(a.routingShard) >= len(r.leaders) {
 		return nil
 	}
-	leader := r.leaders[t.routingShard]
-	if leader == nil || leader.connection == current.connection || leader.connection.ctx.Err() != nil || leader.connection.isEvacuated.Load() || !leader.supportsResume() {
+	leader := r.leaders[a.routingShard]
+	if leader == nil || leader.connection == current.connection || leader.connection.ctx.Err() != nil || leader.connection.isEvacuated.Load() {
 		return nil
 	}
 	return leader
 }
 
-// chooseMoveTarget returns the stream on which t continues, or nil.
-func (r *routes) chooseMoveTarget(t *Txn) *stream {
-	if leader := r.findLeaderElsewhere(t, t.stream); leader != nil && t.resume.MustCancelOnPreviousNode() {
+// chooseMoveTarget returns the stream on which a continues, or nil.
+func (r *routes) chooseMoveTarget(a *attempt) *stream {
+	if leader := r.findLeaderElsewhere(a, a.stream); leader != nil && a.resume.MustCancelOnPreviousNode() {
 		return leader
 	}
-	return r.chooseResumeStream(t.stream)
+	return r.chooseResumeStream(a.stream)
 }
 
-// chooseFirstStream is chooseStream for the first call of t.
-func (r *routes) chooseFirstStream(t *Txn, key string) *stream {
-	t.routingShard = model.FindShard(key, max(len(r.leaders), 1))
+// chooseFirstStream is chooseStream for the first call of a.
+func (r *routes) chooseFirstStream(a *attempt, key string) *stream {
+	a.routingShard = model.FindShard(key, max(len(r.leaders), 1))
 	return r.chooseStream(key)
 }
 
@@ -47,42 +48,28 @@ func (p *pool) moveBacklogs() {
 	p.backlogMoveTime = time.Now()
 	current := p.routes.Load()
 	for _, s := range current.streams {
-		asyncHandles := s.moveBacklog(current)
-		for pipeline, handles := range asyncHandles {
-			pipeline.post(func() { pipeline.moveBacklog(s, handles) })
-		}
+		s.postToAttempts(s.listMovableBacklog(current), func(a *attempt) {
+			if a.isAwaitingGrant() && !a.isCallInactive && a.resume.MustCancelOnPreviousNode() {
+				a.startMove()
+			}
+		})
 	}
 }
 
-// moveBacklog interrupts the queued calls of Txns whose leader is elsewhere, and returns the queued calls of each Pipeline.
-func (s *stream) moveBacklog(current *routes) (asyncHandles map[*Pipeline][]uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.credits.CountQueuedCalls() < minMovedBacklog || !s.supportsResume() {
-		return nil
-	}
-	asyncHandles = map[*Pipeline][]uint64{}
-	moveCount := 0
-	for handle := range s.credits.ListQueuedHandles() {
-		if pipeline := s.connection.pipelines.findHandleOwner(handle); pipeline != nil {
-			asyncHandles[pipeline] = append(asyncHandles[pipeline], handle)
-		} else if txn := s.txns[handle]; txn != nil && moveCount < maxBacklogMoves && current.findLeaderElsewhere(txn, s) != nil {
-			s.interruptCall(handle, txn)
-			moveCount++
+// listMovableBacklog yields the handles of queued calls whose leader is elsewhere. The iteration needs s.mutex.
+func (s *stream) listMovableBacklog(current *routes) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		if s.credits.CountQueuedCalls() < minMovedBacklog {
+			return
 		}
-	}
-	return asyncHandles
-}
-
-func (p *Pipeline) moveBacklog(source *stream, handles []uint64) {
-	p.deliverReplies()
-	current, moveCount := p.client.pool.routes.Load(), 0
-	for _, handle := range handles {
-		txn := p.handles.findTxn(handle)
-		if txn != nil && txn.state.stream == source && txn.isAwaitingGrant() && !txn.isCallInactive && txn.state.resume.MustCancelOnPreviousNode() &&
-			moveCount < maxBacklogMoves && current.findLeaderElsewhere(&txn.state, source) != nil {
-			txn.startMove()
-			moveCount++
+		moveCount := 0
+		for handle := range s.credits.ListQueuedHandles() {
+			if current.findLeaderElsewhere(s.handles.findSlot(handle).attempt, s) == nil {
+				continue
+			}
+			if moveCount++; moveCount > maxBacklogMoves || !yield(handle) {
+				return
+			}
 		}
 	}
 }

@@ -19,16 +19,6 @@ type input struct {
 	lastSequence uint64 // of a reserved ID
 }
 
-// pinnedTxn is a transaction whose further calls must follow an unanswered one on input, so that they cannot overtake it.
-type pinnedTxn struct {
-	input *input
-	// isFirstCall means that the unanswered call begins the transaction.
-	isFirstCall bool
-	// mainBytes is its share of stream.mainBytesByClass[class].
-	class     string
-	mainBytes int
-}
-
 func countValueBytes(call *pb.Call) (byteCount int) {
 	for _, write := range call.Writes {
 		byteCount += len(write.Key) + len(write.Value)
@@ -39,55 +29,58 @@ func countValueBytes(call *pb.Call) (byteCount int) {
 	return byteCount
 }
 
-// selectInput needs s.mutex.
-func (s *stream) selectInput(call *pb.Call, class string) *input {
-	if pinned, isPinned := s.pinnedTxns[call.Handle]; isPinned {
-		return pinned.input
-	}
-	byteCount := countValueBytes(call)
-	if byteCount > 0 && s.mainBytesByClass[class]+byteCount > maxMainBytesPerClass && s.placement.Load().GetSessionId() != 0 {
-		return &s.bulk
-	}
-	return &s.main
-}
-
-// pinTxn needs s.mutex. A call with values is the last of its transaction, so unpinTxn follows its reply.
-func (s *stream) pinTxn(selected *input, call *pb.Call, class string) {
-	byteCount := countValueBytes(call)
-	if byteCount == 0 && call.Operation != pb.Operation_OPERATION_RESUME {
-		return
-	}
-	pinned := pinnedTxn{input: selected, isFirstCall: call.Begin && call.Resume == nil, class: class, mainBytes: s.pinnedTxns[call.Handle].mainBytes}
-	if selected == &s.main && byteCount > 0 {
-		pinned.mainBytes += byteCount
-		s.mainBytesByClass[class] += byteCount
-	}
-	s.pinnedTxns[call.Handle] = pinned
-}
-
-// unpinTxn needs s.mutex.
-func (s *stream) unpinTxn(handle uint64) {
-	pinned := s.pinnedTxns[handle]
-	delete(s.pinnedTxns, handle)
-	if pinned.mainBytes == 0 {
-		return
-	}
-	if s.mainBytesByClass[pinned.class] -= pinned.mainBytes; s.mainBytesByClass[pinned.class] == 0 {
-		delete(s.mainBytesByClass, pinned.class)
-	}
-}
-
 // queueCall needs s.mutex. It returns false if no ID is left for call.
-func (s *stream) queueCall(call *pb.Call, class string) (isQueued bool) {
-	selected := s.selectInput(call, class)
-	if isQueued = s.assignID(selected, call); isQueued {
-		s.appendCall(selected, call, class)
+func (s *stream) queueCall(call *pb.Call) (isQueued bool) {
+	slot := s.handles.findSlot(call.Handle)
+	if slot == nil { // A cancel follows the end of its attempt.
+		s.appendCall(&s.main, call)
+		return true
 	}
-	return isQueued
+	byteCount := countValueBytes(call)
+	selected := s.selectInput(slot, byteCount)
+	if !s.assignID(selected, call) {
+		return false
+	}
+	if call.Begin {
+		slot.sequence = call.TxnSequence
+	}
+	// A call with values is the last of its attempt, so unpinAttempt follows its reply.
+	if byteCount > 0 || call.Operation == pb.Operation_OPERATION_RESUME {
+		slot.pinnedInput, slot.isFirstCallPinned = selected, call.Begin && call.Resume == nil
+	}
+	if byteCount > 0 && selected == &s.main {
+		slot.mainBytes += byteCount
+		s.mainBytesByClass[slot.attempt.options.Class] += byteCount
+	}
+	s.appendCall(selected, call)
+	return true
 }
 
-func (s *stream) appendCall(selected *input, call *pb.Call, class string) {
-	s.pinTxn(selected, call, class)
+// selectInput needs s.mutex. The call has byteCount bytes of values.
+func (s *stream) selectInput(slot *handleSlot, byteCount int) *input {
+	switch {
+	case slot.pinnedInput != nil:
+		return slot.pinnedInput
+	case byteCount > 0 && s.mainBytesByClass[slot.attempt.options.Class]+byteCount > maxMainBytesPerClass:
+		return &s.bulk
+	default:
+		return &s.main
+	}
+}
+
+// unpinAttempt needs s.mutex.
+func (s *stream) unpinAttempt(slot *handleSlot) {
+	if slot.mainBytes == 0 {
+		return
+	}
+	if class := slot.attempt.options.Class; s.mainBytesByClass[class] == slot.mainBytes {
+		delete(s.mainBytesByClass, class)
+	} else {
+		s.mainBytesByClass[class] -= slot.mainBytes
+	}
+}
+
+func (s *stream) appendCall(selected *input, call *pb.Call) {
 	if selected.queued == nil {
 		selected.queued = wakeup.NewSignal()
 		go func() { s.connection.close(fmt.Errorf("sending bulk calls: %w", s.sendBulkCalls())) }()
@@ -103,8 +96,8 @@ func (s *stream) appendCall(selected *input, call *pb.Call, class string) {
 func (s *stream) copyCancelToMainInput(cancel *pb.Call) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if pinned := s.pinnedTxns[cancel.Handle]; pinned.isFirstCall && pinned.input == &s.bulk {
-		s.appendCall(&s.main, cancel, "")
+	if slot := s.handles.findSlot(cancel.Handle); slot != nil && slot.isFirstCallPinned && slot.pinnedInput == &s.bulk {
+		s.appendCall(&s.main, cancel)
 	}
 }
 

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
@@ -29,72 +28,61 @@ func (c *callShards) setCall(call *pb.Call, shardCount int) {
 	}
 }
 
-// bindFirstCall binds the transaction to target, which has queued call.
-func (t *Txn) bindFirstCall(target *stream, call *pb.Call) {
-	t.stream, t.handle, t.reservedSequence = target, call.Handle, call.TxnSequence
-	t.firstCall.setCall(call, int(target.placement.Load().GetShardCount()))
-}
-
 // cancelCheck precedes the first call of a retry, if that call omits a shard that may have recorded the cancel of a previous attempt.
 // It is a transaction that names those attempts, and locks one key of each such shard in shared mode. The shard either
 // refuses it as CANCELED, or grants the lock once it can no longer confirm such a cancel.
 type cancelCheck struct {
-	txn  Txn
-	keys []string
-	// remainingShards are the cancelShards that the first call reaches itself.
-	remainingShards []model.ShardID
+	attempt attempt
+	// done gets nil, or the error that ends the retry. It is nil once the check has ended.
+	done func(error)
 }
 
-// newCancelCheck returns nil if call, which is about to be sent, needs none.
-func (t *Txn) newCancelCheck(call *pb.Call) *cancelCheck {
-	if t.stream != nil || len(t.previous.cancelShards) == 0 {
-		return nil
+// startCancelCheck returns false if call, the first, needs no check. Otherwise it sends that call after the check.
+func (a *attempt) startCancelCheck(call *pb.Call, routingKey string) (isStarted bool) {
+	if len(a.previous.cancelShards) == 0 {
+		return false
 	}
 	var reached callShards
-	reached.setCall(call, t.previous.shardCount)
-	options := TxnOptions{Label: cancelCheckName, Class: cancelCheckName, Age: t.options.Age, DeadlineHint: t.options.DeadlineHint}
-	check := &cancelCheck{txn: Txn{client: t.client, options: options, runContext: t.runContext, isRetriedByClient: true}}
-	check.txn.resume.SetPreviousIDs(t.previous.ids)
-	check.txn.watchdog = t.watchdog // The check's call carries the remaining limit, and the watchdog pings its node.
-	for _, shard := range t.previous.cancelShards {
+	reached.setCall(call, a.previous.shardCount)
+	var keys []string
+	var remainingShards []model.ShardID
+	for _, shard := range a.previous.cancelShards {
 		if slices.Contains(reached.shards, shard) {
-			check.remainingShards = append(check.remainingShards, shard)
+			remainingShards = append(remainingShards, shard)
 		} else {
-			check.keys = append(check.keys, fmt.Sprintf("{%d}%s", shard, cancelCheckName))
+			keys = append(keys, fmt.Sprintf("{%d}%s", shard, cancelCheckName))
 		}
 	}
-	if len(check.keys) == 0 {
-		return nil
+	if len(keys) == 0 {
+		return false
 	}
-	return check
+	check := &cancelCheck{done: func(err error) {
+		if a.stopWait = nil; err != nil {
+			a.end(nil, err)
+			return
+		}
+		a.previous.cancelShards = remainingShards
+		a.sendLockingCall(a.decodeCall(), routingKey)
+	}}
+	check.attempt = attempt{
+		client: a.client, executor: a.executor, receiver: check, isBlocking: a.isBlocking, isRetriedByClient: true,
+		isCancelCheck: true, watchdog: a.watchdog, // Its call carries the remaining limit, and the watchdog pings its node.
+	}
+	options := TxnOptions{Label: cancelCheckName, Class: cancelCheckName, Age: a.options.Age, DeadlineHint: a.options.DeadlineHint}
+	check.attempt.begin(options, previousAttempts{ids: a.previous.ids})
+	a.stopWait = check.stop
+	check.attempt.startLock(newLockRequest(keys, Shared), keys[0], LockOption{})
+	return true
 }
 
-// runCheck returns nil, or the error that ends the retry. It does not use the retry's Txn, so any goroutine may call it.
-func (c *cancelCheck) runCheck(ctx context.Context) error {
-	if err := c.txn.acquireLocks(ctx, c.keys, Shared, nil); err != nil {
-		return err
-	}
-	_ = c.txn.cancelWithError(ErrTxnDone)
-	return nil
+func (c *cancelCheck) stop() {
+	c.done = nil
+	c.attempt.abandon(ErrTxnDone)
 }
 
-// checkPreviousCancels runs the cancelCheck that call needs, if any.
-func (t *Txn) checkPreviousCancels(ctx context.Context, call *pb.Call) error {
-	check := t.newCancelCheck(call)
-	if check == nil {
-		return nil
+func (c *cancelCheck) handleResult(_ []*pb.Row, err error) {
+	if done := c.done; done != nil {
+		c.stop()
+		done(err)
 	}
-	err := check.runCheck(ctx)
-	if err == nil {
-		t.previous.cancelShards = check.remainingShards
-	}
-	return err
-}
-
-// waitForCancelCheck starts a goroutine, and sends the first call once check has passed.
-func (t *AsyncTxn) waitForCancelCheck(check *cancelCheck, call *pb.Call, routingKey string) {
-	t.deferFirstCall(check.runCheck, func() {
-		t.state.previous.cancelShards = check.remainingShards
-		t.sendLockingCall(call, routingKey)
-	})
 }

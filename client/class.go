@@ -11,14 +11,14 @@ import (
 	"sync"
 )
 
-// callSite has the return addresses of a first lock call. About half are in this package. The others reach
+// callSite has the return addresses of a first lock call. Up to five are in this package. The others reach
 // from the transaction's body to the callers of RunTransaction, since applications wrap both in helpers of their own.
-type callSite [16]uintptr
+type callSite [13]uintptr
 
 // classesByCallSite maps each callSite to its class. The program's size bounds it.
 var classesByCallSite sync.Map
 
-// setDefaultClass must run on the goroutine that makes the first lock call.
+// setDefaultClass must run in the first call that takes locks.
 func (o *TxnOptions) setDefaultClass() {
 	if o.Class != "" {
 		return

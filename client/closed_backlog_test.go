@@ -12,7 +12,7 @@ import (
 
 func TestCloseEndsUnsentPipelinedCallsWithAKnownOutcome(t *testing.T) {
 	t.Parallel()
-	node := &fakeNode{initialCreditCount: 1, timestamp: 1, reservedIDs: &pb.ReservedIDs{FirstSequence: 100, Count: 1000}}
+	node := &fakeNode{initialCreditCount: 1, reservedIDs: &pb.ReservedIDs{FirstSequence: 100, Count: 1000}}
 	node.intercept = func(*pb.Call, *pb.Reply) *pb.Reply { return nil }
 	store := connectToFakes(t, client.Options{}, node)
 	options, results := client.TxnOptions{Class: "flood"}, make(chan error, 2)

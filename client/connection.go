@@ -34,7 +34,6 @@ type connection struct {
 	unaryContext     context.Context
 	cancelUnaryCalls context.CancelFunc
 
-	pipelines  *pipelineSet
 	identity   *clusterIdentity
 	pages      pageWindow
 	transfers  transferClock
@@ -48,7 +47,7 @@ type connection struct {
 	streams []*stream
 	isReady atomic.Bool
 
-	// movedTxnCount counts the entries of Txn.previousHandles that name this connection.
+	// movedTxnCount counts the entries of attempt.previousHandles that name this connection.
 	movedTxnCount atomic.Int64
 
 	// uncountedBytes have been received since observedSocket last recorded a response, and since the last heartbeat.

@@ -134,8 +134,8 @@ func (r *request) setPrimaryKey(key, defaultKey string) {
 }
 
 // recordContention accepts a nil reply.
-func (t *Txn) recordContention(reply *pb.Reply) {
+func (a *attempt) recordContention(reply *pb.Reply) {
 	if key := reply.GetContendedKey(); len(key) > 0 {
-		t.client.contendedKeys.addReport(key, time.Since(contentionStart))
+		a.client.contendedKeys.addReport(key, time.Since(contentionStart))
 	}
 }

@@ -14,7 +14,7 @@ import (
 // severalHealthChecks is long enough for a client that knows of an avoided node to leave it.
 const severalHealthChecks = 500 * time.Millisecond
 
-// movableNode supports resumes. It never grants the key "blocked", and completes only those pipelined calls that have moved.
+// movableNode never grants the key "blocked", and completes only those pipelined calls that have moved.
 type movableNode struct {
 	fakeNode
 
@@ -26,7 +26,7 @@ func newMovableNode() *movableNode {
 	n := &movableNode{
 		begins: make(chan *pb.Call, maxCallCount), cancels: make(chan *pb.Call, maxCallCount), suspensions: make(chan *pb.Call, maxCallCount),
 	}
-	n.timestamp, n.reservedIDs, n.intercept = 1, &pb.ReservedIDs{FirstSequence: 1, Count: maxCallCount}, n.editReply
+	n.reservedIDs, n.intercept = &pb.ReservedIDs{FirstSequence: 1, Count: maxCallCount}, n.editReply
 	return n
 }
 
@@ -44,8 +44,6 @@ func (n *movableNode) editReply(call *pb.Call, reply *pb.Reply) *pb.Reply {
 		reply.Outcome = pb.Outcome_OUTCOME_COMMITTED
 	case len(call.Steps) > 0, len(call.Keys) > 0 && string(call.Keys[0]) == "blocked":
 		return nil
-	case len(call.Keys) > 0:
-		reply.ResumeState = []byte("grant")
 	}
 	return reply
 }
@@ -130,18 +128,36 @@ func TestSuspendedCallMovesAlthoughItsNodeIsNoLongerAvoided(t *testing.T) {
 	require.NoError(t, driver.err)
 }
 
-func TestLockCallWhoseContextEndsDuringAMoveIsCanceled(t *testing.T) {
+func TestLockCallWhoseContextEndsWhileItWaitsForAnotherNodeIsCanceled(t *testing.T) {
+	t.Parallel()
+	node := newMovableNode()
+	txn, result := connectToFakes(t, client.Options{NodeTimeout: time.Hour}, &node.fakeNode).Begin(client.TxnOptions{}), make(chan error)
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { result <- txn.Delete(ctx, "blocked") }()
+	<-node.begins
+	node.server.Stop()
+	time.Sleep(severalHealthChecks)
+	cancel()
+	err := <-result
+	require.ErrorIs(t, err, context.Canceled)
+	require.ErrorIs(t, err, client.ErrCancelUnconfirmed)
+}
+
+func TestMovedLockCallWhoseContextEndsIsCanceledOnBothNodes(t *testing.T) {
 	t.Parallel()
 	avoided, target := newMovableNode(), newMovableNode()
-	target.timestamp = 0 // The move waits for a node that supports resumes.
 	txn, result := connectToLeader(t, avoided, target).Begin(client.TxnOptions{}), make(chan error)
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { result <- txn.Delete(ctx, "blocked") }()
 	begin := <-avoided.begins
 	avoided.isAvoided.Store(true)
-	time.Sleep(4 * severalHealthChecks) // It includes the ping that reports isAvoided.
+	moved := <-target.begins
 	cancel()
 	require.ErrorIs(t, <-result, client.ErrCanceled)
-	require.Eventually(t, func() bool { return len(avoided.cancels) > 0 }, testTimeout, time.Millisecond)
 	require.Equal(t, begin.Handle, (<-avoided.cancels).Handle)
+	for canceled := range target.cancels { // The first abandons the call of the avoided node.
+		if canceled.Handle == moved.Handle {
+			break
+		}
+	}
 }

@@ -202,8 +202,5 @@ func isConflict(err error) bool {
 
 // makeContextError converts the error of a context that has ended.
 func makeContextError(ctx context.Context) error {
-	if errors.Is(context.Cause(ctx), errWatchdogExpired) {
-		return errNoAnswer
-	}
 	return fmt.Errorf("%w: %w", ErrCanceled, ctx.Err())
 }

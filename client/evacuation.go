@@ -42,7 +42,7 @@ func (e *evacuator) evacuateSuspects(connections []*connection) {
 	}
 	silenceTimeout := e.silenceTimeout
 	for _, c := range connections {
-		if !c.isReady.Load() || c.isEvacuated.Load() || !c.streams[0].supportsResume() {
+		if !c.isReady.Load() || c.isEvacuated.Load() {
 			continue
 		}
 		isSilent := c.health.silence >= silenceTimeout && c.countOpenTransactions() > 0
@@ -103,13 +103,6 @@ func (p *pool) supersedeRetiringConnections() {
 	}
 }
 
-func (s *stream) supportsResume() bool { return s.placement.Load().Timestamp != 0 }
-
-// supportsResumeOf is false for the pipelined calls of an earlier release, whose nodes would commit a repetition again.
-func (s *stream) supportsResumeOf(call failover.PendingCall) bool {
-	return s.supportsResume() && (!call.MayCommitSteps() || s.placement.Load().ResumesSteps)
-}
-
 func (s *stream) getLocation() failover.Location {
 	return failover.Location{Position: s.connection.position, Zone: s.placement.Load().Zone}
 }
@@ -117,7 +110,7 @@ func (s *stream) getLocation() failover.Location {
 // chooseResumeStream returns a stream that has not failed since the snapshot, or nil.
 func (r *routes) chooseResumeStream(previous *stream) *stream {
 	return failover.ChooseTarget(r.streams, previous.getLocation(), rand.IntN, func(s *stream) (failover.Location, bool) {
-		return s.getLocation(), s.connection.ctx.Err() == nil && !s.connection.isEvacuated.Load() && s.supportsResume()
+		return s.getLocation(), s.connection.ctx.Err() == nil && !s.connection.isEvacuated.Load()
 	})
 }
 

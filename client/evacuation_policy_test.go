@@ -12,7 +12,7 @@ import (
 
 // newBusyConnection returns a ready connection with one open transaction.
 func newBusyConnection(t *testing.T, silence time.Duration) *connection {
-	c := &connection{ctx: t.Context(), cancelUnaryCalls: func() {}, pipelines: new(pipelineSet), health: health{silence: silence}}
+	c := &connection{ctx: t.Context(), cancelUnaryCalls: func() {}, health: health{silence: silence}}
 	c.streams = []*stream{newStream(c, nil)}
 	c.streams[0].placement.Store(&pb.Placement{Timestamp: 1})
 	c.streams[0].openCount.Add(1)

@@ -11,7 +11,7 @@ import (
 
 func TestTransactionStaysOnTheOnlyNodeDuringItsSilence(t *testing.T) {
 	t.Parallel()
-	node := &fakeNode{timestamp: 1}
+	node := &fakeNode{}
 	store := connectToFakes(t, client.Options{NodeTimeout: testTimeout}, node)
 	txn := store.Begin(client.TxnOptions{})
 	require.NoError(t, txn.Delete(t.Context(), "key"))
@@ -24,8 +24,8 @@ func TestTransactionStaysOnTheOnlyNodeDuringItsSilence(t *testing.T) {
 
 func TestEvacuatedNodeIsDialedAgainWhenNoOtherIsUsable(t *testing.T) {
 	t.Parallel()
-	// The second node has no timestamp, so the transaction cannot leave the evacuated connection.
-	evacuated, stopped := &fakeNode{timestamp: 1}, new(fakeNode)
+	// No grant confirms the resume, so the evacuated connection stays open.
+	evacuated, stopped := &fakeNode{}, new(fakeNode)
 	evacuated.leaders = []*fakeNode{evacuated, stopped}
 	stopped.leaders = evacuated.leaders
 	store := connectToFakes(t, client.Options{NodeTimeout: time.Hour}, evacuated, stopped)
@@ -43,7 +43,7 @@ func TestEvacuatedNodeIsDialedAgainWhenNoOtherIsUsable(t *testing.T) {
 
 func TestClientWithOnlyAnIsolatedNodeDialsAnother(t *testing.T) {
 	t.Parallel()
-	used, other := &fakeNode{timestamp: 1}, &fakeNode{timestamp: 1}
+	used, other := &fakeNode{}, &fakeNode{}
 	store := connectToFakes(t, client.Options{MaxNodes: 1, DisableShardAffinity: true}, used, other)
 	txn := store.Begin(client.TxnOptions{})
 	require.NoError(t, txn.Delete(t.Context(), "key"))

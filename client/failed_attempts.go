@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -64,67 +63,63 @@ func (f *failedAttempts) takeAttempts(age uint64) previousAttempts {
 func isFault(err error) bool { return errors.Is(err, ErrLockLost) || errors.Is(err, ErrUnavailable) }
 
 // inheritAttempts must precede the first call.
-func (t *Txn) inheritAttempts(previous previousAttempts) {
-	t.previous = previous
-	t.resume.SetPreviousIDs(previous.ids)
+func (a *attempt) inheritAttempts(previous previousAttempts) {
+	a.previous = previous
+	a.resume.SetPreviousIDs(previous.ids)
 }
 
-// recordOutcomeReply takes the reply, or nil, to the call that ends t. The caller's own cancel can hide an operator's:
+// recordOutcomeReply takes the reply, or nil, to the call that ends a. The caller's own cancel can hide an operator's:
 // both cause the same outcomes, and either can follow a grant.
-func (t *Txn) recordOutcomeReply(reply *pb.Reply) {
+func (a *attempt) recordOutcomeReply(reply *pb.Reply) {
 	outcome := reply.GetOutcome()
-	t.hasOutcomeReply = outcome != pb.Outcome_OUTCOME_UNSPECIFIED && outcome != pb.Outcome_OUTCOME_CANCELED && outcome != pb.Outcome_OUTCOME_INVALID_ARGUMENT
+	a.hasOutcomeReply = outcome != pb.Outcome_OUTCOME_UNSPECIFIED && outcome != pb.Outcome_OUTCOME_CANCELED && outcome != pb.Outcome_OUTCOME_INVALID_ARGUMENT
 }
 
-// recordRollbackReply takes the reply, or nil, to a rollback, whose caller gets no outcome.
-func (t *Txn) recordRollbackReply(reply *pb.Reply) {
-	t.recordOutcomeReply(reply)
-	t.hasUnconfirmedRollback = reply.GetOutcome() != pb.Outcome_OUTCOME_ROLLED_BACK
-}
-
-// recordFailedAttempt sets t.previous to what a retry after err must name. It must precede the removal from t.stream.
-func (t *Txn) recordFailedAttempt(err error) {
-	if err == nil || t.err != nil { // The first call begins again, or the attempt has already ended.
+// recordFailedAttempt sets a.previous to what a retry after a.err must name. It must precede leaveStream.
+func (a *attempt) recordFailedAttempt() {
+	err := a.err
+	if errors.Is(err, ErrTxnDone) && a.stream != nil && !a.hasUnconfirmedRollback {
+		a.inheritAttempts(previousAttempts{})
 		return
 	}
 	var faultyID string
-	isUnresolved := errors.Is(err, ErrOutcomeUnknown) && !errors.Is(err, ErrRowsLost) // A retry may follow its lookup.
-	if isFault(err) || isUnresolved || t.mayHideCancel(err) {
-		faultyID = t.getKnownID()
+	isUnresolved := errors.Is(err, ErrOutcomeUnknown) // A retry may follow its lookup.
+	if isFault(err) || isUnresolved || a.mayHideCancel(err) {
+		faultyID = a.getKnownID()
 	}
-	ids := t.resume.ListIDsForRetry(faultyID)
-	if len(ids) == 0 || !IsRetryable(err) && !isUnresolved && !t.isEndedByCaller(err) {
-		t.inheritAttempts(previousAttempts{})
+	ids := a.resume.ListIDsForRetry(faultyID)
+	if len(ids) == 0 || !IsRetryable(err) && !isUnresolved && !a.isEndedByCaller(err) {
+		a.inheritAttempts(previousAttempts{})
 		return
 	}
-	if len(t.resume.GetPreviousIDs()) == 0 { // A grant has excluded the cancels of earlier attempts.
-		t.previous = previousAttempts{}
+	if len(a.resume.GetPreviousIDs()) == 0 { // A grant has excluded the cancels of earlier attempts.
+		a.previous = previousAttempts{}
 	}
 	added := previousAttempts{ids: ids}
-	if !t.hasOutcomeReply || t.resume.GetGeneration() > 0 { // Otherwise its only coordinator would have reported a cancel.
-		added.cancelShards, added.shardCount = t.firstCall.shards, t.firstCall.shardCount
+	if !a.hasOutcomeReply || a.resume.GetGeneration() > 0 { // Otherwise its only coordinator would have reported a cancel.
+		added.cancelShards, added.shardCount = a.firstCall.shards, a.firstCall.shardCount
 	}
-	t.previous = t.previous.mergeAttempts(added)
+	a.previous = a.previous.mergeAttempts(added)
 	var first model.TxnID
-	if t.options.Age == 0 && first.UnmarshalText([]byte(ids[0])) == nil { // No reply has reported an age. An ID has the time of its begin.
-		t.options.Age = first.Sequence
+	if a.options.Age == 0 && first.UnmarshalText([]byte(ids[0])) == nil { // No reply has reported an age. An ID has the time of its begin.
+		a.options.Age = first.Sequence
 	}
-	if !t.isRetriedByClient {
-		t.client.failedAttempts.addAttempts(t.options.Age, t.previous)
+	if !a.isRetriedByClient {
+		a.client.failedAttempts.addAttempts(a.options.Age, a.previous)
 	}
 }
 
 // isEndedByCaller reports whether mayHideCancel, or err ends an attempt that has sent nothing. Neither reports an operator's cancel.
-func (t *Txn) isEndedByCaller(err error) bool {
-	return t.mayHideCancel(err) || t.stream == nil && !errors.Is(err, ErrCanceled)
+func (a *attempt) isEndedByCaller(err error) bool {
+	return a.mayHideCancel(err) || a.stream == nil && !errors.Is(err, ErrCanceled)
 }
 
 // mayHideCancel reports whether the caller has ended the attempt with err, and gets the same result after an operator's cancel.
-func (t *Txn) mayHideCancel(err error) bool {
-	return t.isCanceledByCaller(err) || t.hasUnconfirmedRollback || errors.Is(err, ErrInvalidArgument) || t.hasPanicked && errors.Is(err, ErrCanceled)
+func (a *attempt) mayHideCancel(err error) bool {
+	return a.isCanceledByCaller(err) || a.hasUnconfirmedRollback || errors.Is(err, ErrInvalidArgument) || a.hasPanicked && errors.Is(err, ErrCanceled)
 }
 
 // isCanceledByCaller reports whether err follows the end of a context or AsyncTxn.Cancel.
-func (t *Txn) isCanceledByCaller(err error) bool {
-	return errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) || t.hasAsyncCancel && errors.Is(err, ErrCanceled)
+func (a *attempt) isCanceledByCaller(err error) bool {
+	return errors.Is(a.cancelErr, ErrCanceled) && errors.Is(err, ErrCanceled)
 }

@@ -27,8 +27,8 @@ type fakeNode struct {
 	clusterID string
 	// leaders has the leader of each shard. If it is empty, there is one shard, whose leader is unknown.
 	leaders []*fakeNode
-	// timestamp, unless it is 0, makes the client resume transactions.
-	timestamp                    uint64
+	// isOldRelease makes the node report that it cannot resume pipelined calls.
+	isOldRelease                 bool
 	initialCreditCount           uint32
 	reservedIDs, bulkReservedIDs *pb.ReservedIDs
 	// bulkCalls, unless it is nil, receives the calls of SendBulkCalls. They get no reply.
@@ -45,6 +45,8 @@ type fakeNode struct {
 	beginCount  atomic.Uint64
 	streamCount atomic.Int64
 	pingCount   atomic.Uint64
+	// backlogCount is the number of queued calls that the last ping has reported.
+	backlogCount atomic.Uint32
 
 	hasHadStream, isFirstStreamClosed atomic.Bool
 }
@@ -104,8 +106,8 @@ func (n *fakeNode) answerRequest(request *pb.SessionRequest) *pb.SessionResponse
 	}
 	if len(request.Calls) == 0 {
 		response.Placement = &pb.Placement{
-			LoopCount: 1, ShardCount: uint32(max(len(n.leaders), 1)), ClusterId: n.clusterID, Timestamp: n.timestamp, Isolated: n.isIsolated.Load(),
-			ReservedIds: n.reservedIDs, BulkReservedIds: n.bulkReservedIDs, Avoided: n.isAvoided.Load(), ResumesSteps: true,
+			LoopCount: 1, ShardCount: uint32(max(len(n.leaders), 1)), ClusterId: n.clusterID, Timestamp: 1, Isolated: n.isIsolated.Load(),
+			ReservedIds: n.reservedIDs, BulkReservedIds: n.bulkReservedIDs, Avoided: n.isAvoided.Load(), ResumesSteps: !n.isOldRelease,
 			InitialCreditCount: n.initialCreditCount,
 		}
 		if shard := slices.Index(n.leaders, n); shard >= 0 {
@@ -115,6 +117,9 @@ func (n *fakeNode) answerRequest(request *pb.SessionRequest) *pb.SessionResponse
 			response.Placement.SessionId = 1
 		}
 		n.pingCount.Add(1)
+		for _, backlog := range request.Backlogs {
+			n.backlogCount.Store(backlog.CallCount)
+		}
 	}
 	for _, call := range request.Calls {
 		if reply := n.answerCall(call); reply != nil {
@@ -134,7 +139,7 @@ func (n *fakeNode) answerCall(call *pb.Call) *pb.Reply {
 		}
 	}
 	for _, key := range call.Keys {
-		reply.Rows = append(reply.Rows, &pb.Row{Value: key, Exists: true})
+		reply.Rows, reply.ResumeState = append(reply.Rows, &pb.Row{Value: key, Exists: true}), []byte("grant")
 	}
 	if call.Operation == pb.Operation_OPERATION_COMMIT {
 		reply.Outcome = pb.Outcome_OUTCOME_COMMITTED

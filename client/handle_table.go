@@ -1,45 +1,48 @@
 package client
 
-const (
-	// The handle of an AsyncTxn packs its pipeline's number and a sequence number.
-	// Pipelines are numbered from 1, so the handles of Txns belong to none.
-	sequenceBits     = 48
-	maxPipelineCount = 1<<(64-sequenceBits) - 1
+const minHandleSlots = 16
 
-	minHandleSlots = 16
-)
-
-// handleTable has the open transactions of a pipeline. It does not reuse a handle: a stream that a transaction
-// has left may answer its handle at any later time, and that reply must not reach another transaction.
+// handleTable has the open attempts of a stream. It does not reuse a handle: a node may answer one
+// that an attempt has left at any later time, and that reply must not reach another attempt.
 type handleTable struct {
 	// slots is indexed by handle modulo its length, which is a power of two. At least half of it is free.
 	slots      []handleSlot
-	txnCount   int
+	usedCount  int
 	lastHandle uint64
 }
 
+// handleSlot is what a stream knows of an attempt. The stream's mutex guards it, and the fields of the attempt that do not change while it has a slot.
 type handleSlot struct {
-	handle uint64
-	txn    *AsyncTxn // nil if the slot is free
+	handle  uint64
+	attempt *attempt // nil if the slot is free
+	// executor is that of attempt, whose memory the stream's receiver then need not load.
+	executor executor
+	// sequence is pb.Call.TxnSequence of the first call, once that is sent.
+	sequence uint64
+	// pinnedInput, unless it is nil, has an unanswered call with values or a resume, which further calls must not overtake.
+	pinnedInput *input
+	// mainBytes is the attempt's share of stream.mainBytesByClass.
+	mainBytes int
+	// isFirstCallPinned means that the unanswered call begins the transaction.
+	isFirstCallPinned bool
+	isReplyDue        bool
 }
 
-func makeHandleTable(pipelineNumber uint64) handleTable {
-	return handleTable{slots: make([]handleSlot, minHandleSlots), lastHandle: pipelineNumber << sequenceBits}
-}
+func makeHandleTable() handleTable { return handleTable{slots: make([]handleSlot, minHandleSlots)} }
 
 func (h *handleTable) getSlot(handle uint64) *handleSlot {
 	return &h.slots[handle&uint64(len(h.slots)-1)]
 }
 
-// allocateHandle routes the replies to a new handle to txn. The sequence lasts for years at a million handles per second.
-func (h *handleTable) allocateHandle(txn *AsyncTxn) uint64 {
-	if h.txnCount++; 2*h.txnCount > len(h.slots) {
+// allocateHandle returns a new handle for a, which is never 0.
+func (h *handleTable) allocateHandle(a *attempt) uint64 {
+	if h.usedCount++; 2*h.usedCount > len(h.slots) {
 		h.growSlots()
 	}
 	for {
-		h.lastHandle = h.lastHandle>>sequenceBits<<sequenceBits | (h.lastHandle+1)%(1<<sequenceBits)
-		if slot := h.getSlot(h.lastHandle); slot.txn == nil {
-			*slot = handleSlot{h.lastHandle, txn}
+		h.lastHandle++
+		if slot := h.getSlot(h.lastHandle); slot.attempt == nil {
+			*slot = handleSlot{handle: h.lastHandle, attempt: a, executor: a.executor}
 			return h.lastHandle
 		}
 	}
@@ -50,7 +53,7 @@ func (h *handleTable) growSlots() {
 	previous := h.slots
 	h.slots = make([]handleSlot, 2*len(previous))
 	for _, slot := range previous {
-		if slot.txn != nil {
+		if slot.attempt != nil {
 			*h.getSlot(slot.handle) = slot
 		}
 	}
@@ -58,21 +61,21 @@ func (h *handleTable) growSlots() {
 
 func (h *handleTable) freeHandle(handle uint64) {
 	*h.getSlot(handle) = handleSlot{}
-	h.txnCount--
+	h.usedCount--
 }
 
-// findTxn returns nil if handle has been freed.
-func (h *handleTable) findTxn(handle uint64) *AsyncTxn {
-	if slot := h.getSlot(handle); slot.handle == handle {
-		return slot.txn
+// findSlot returns nil unless handle is in use. The result is valid until the next allocateHandle.
+func (h *handleTable) findSlot(handle uint64) *handleSlot {
+	if slot := h.getSlot(handle); slot.handle == handle && slot.attempt != nil {
+		return slot
 	}
 	return nil
 }
 
-// visitTxns yields each transaction that stays open meanwhile at least once. If yield allocates handles, it may also yield ended ones.
-func (h *handleTable) visitTxns(yield func(*AsyncTxn) bool) {
-	for _, slot := range h.slots {
-		if slot.txn != nil && !yield(slot.txn) {
+// listHandles yields the handles that are in use.
+func (h *handleTable) listHandles(yield func(uint64) bool) {
+	for index := range h.slots {
+		if slot := &h.slots[index]; slot.attempt != nil && !yield(slot.handle) {
 			return
 		}
 	}

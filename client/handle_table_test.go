@@ -1,6 +1,7 @@
 package client
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -9,12 +10,12 @@ import (
 
 func TestLateReplyToAFreedHandleFindsNoTransaction(t *testing.T) {
 	t.Parallel()
-	table, txn := makeHandleTable(1), new(AsyncTxn)
+	table, txn := makeHandleTable(), new(attempt)
 	freed := table.allocateHandle(txn)
 	table.freeHandle(freed)
 	for range 1 << 21 {
 		handle := table.allocateHandle(txn)
-		if handle <= freed || table.findTxn(freed) != nil {
+		if handle <= freed || table.findSlot(freed) != nil {
 			t.Fatalf("handle %#x receives the replies to freed handle %#x", handle, freed)
 		}
 		table.freeHandle(handle)
@@ -23,12 +24,10 @@ func TestLateReplyToAFreedHandleFindsNoTransaction(t *testing.T) {
 
 func TestHandleTableKeepsOpenTransactionsWhileItGrows(t *testing.T) {
 	t.Parallel()
-	table, open := makeHandleTable(maxPipelineCount), map[uint64]*AsyncTxn{}
-	table.lastHandle += 1<<sequenceBits - 100 // The sequence wraps.
+	table, open := makeHandleTable(), map[uint64]*attempt{}
 	for index := range 1000 {
-		txn := new(AsyncTxn)
+		txn := new(attempt)
 		handle := table.allocateHandle(txn)
-		require.EqualValues(t, maxPipelineCount, handle>>sequenceBits)
 		if index%7 == 0 {
 			open[handle] = txn
 		} else {
@@ -36,18 +35,7 @@ func TestHandleTableKeepsOpenTransactionsWhileItGrows(t *testing.T) {
 		}
 	}
 	for handle, txn := range open {
-		require.Same(t, txn, table.findTxn(handle))
+		require.Same(t, txn, table.findSlot(handle).attempt)
 	}
-	require.Len(t, slices.Collect(table.visitTxns), len(open))
-
-	visited := map[*AsyncTxn]bool{}
-	for txn := range table.visitTxns {
-		if len(visited) == 0 {
-			for range 1000 {
-				table.allocateHandle(txn)
-			}
-		}
-		visited[txn] = true
-	}
-	require.Len(t, visited, len(open))
+	require.ElementsMatch(t, slices.Collect(maps.Keys(open)), slices.Collect(table.listHandles))
 }

@@ -5,9 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 )
 
@@ -34,22 +31,22 @@ func (c *connection) requestHeartbeats() {
 	c.heartbeats.isRequested.Store(true)
 	if c.heartbeats.isRunning.CompareAndSwap(false, true) {
 		go func() {
-			// A node of an earlier release is asked only once.
-			c.heartbeats.isRunning.Store(status.Code(c.receiveHeartbeats()) == codes.Unimplemented)
+			c.receiveHeartbeats()
+			c.heartbeats.isRunning.Store(false)
 		}()
 	}
 }
 
-func (c *connection) receiveHeartbeats() error {
+func (c *connection) receiveHeartbeats() {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	heartbeats, err := c.service.WatchHeartbeats(ctx, new(pb.WatchHeartbeatsRequest))
 	if err != nil {
-		return err
+		return
 	}
 	for requestTime := time.Now(); time.Since(requestTime) < idlePingInterval || c.countOpenTransactions() > 0; {
 		if _, err := heartbeats.Recv(); err != nil {
-			return err
+			return
 		}
 		now := time.Now()
 		c.heartbeats.lastTime.Store(&now)
@@ -58,5 +55,4 @@ func (c *connection) receiveHeartbeats() error {
 			requestTime = now
 		}
 	}
-	return nil
 }

@@ -66,10 +66,10 @@ func (h *historyRanges) mayBeFromOtherHistory(history uint64, txnID string) bool
 	return false
 }
 
-// setID must run while t.stream is the stream on which the transaction began.
-func (t *Txn) setID(txnID string) {
-	if txnID != t.id { // A resume repeats the ID, possibly in another history.
-		t.id = txnID
-		t.client.histories.addTxn(t.stream.placement.Load().GetClusterHistory(), txnID)
+// setID must run while a.stream is the stream on which the transaction began.
+func (a *attempt) setID(txnID string) {
+	if txnID != a.id { // A resume repeats the ID, possibly in another history.
+		a.id = txnID
+		a.client.histories.addTxn(a.stream.placement.Load().GetClusterHistory(), txnID)
 	}
 }

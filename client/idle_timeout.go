@@ -14,22 +14,22 @@ type idlePeriod struct {
 	hasTimedOut bool
 }
 
-func (t *Txn) startIdlePeriod() {
-	if t.options.IdleTimeout > 0 {
-		t.idle = idlePeriod{startTime: time.Now()}
+func (a *attempt) startIdlePeriod() {
+	if a.options.IdleTimeout > 0 {
+		a.idle = idlePeriod{startTime: time.Now()}
 	}
 }
 
-func (t *Txn) endIdlePeriod() {
-	if !t.idle.startTime.IsZero() {
-		t.idle = idlePeriod{hasTimedOut: time.Since(t.idle.startTime) >= t.options.IdleTimeout}
+func (a *attempt) endIdlePeriod() {
+	if !a.idle.startTime.IsZero() {
+		a.idle = idlePeriod{hasTimedOut: time.Since(a.idle.startTime) >= a.options.IdleTimeout}
 	}
 }
 
 // applyIdleTimeout replaces the fault of a call that followed the idle timeout. Its node may have failed before any shard knew of that.
-func (t *Txn) applyIdleTimeout(err error) error {
-	if t.idle.hasTimedOut && isFault(err) {
-		return fmt.Errorf("%w: %s%v", ErrCanceled, model.IdleTimeoutDetail, t.options.IdleTimeout)
+func (a *attempt) applyIdleTimeout(err error) error {
+	if a.idle.hasTimedOut && isFault(err) {
+		return fmt.Errorf("%w: %s%v", ErrCanceled, model.IdleTimeoutDetail, a.options.IdleTimeout)
 	}
 	return err
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 
@@ -22,99 +21,59 @@ func (e *rowsLostError) Error() string {
 
 func (e *rowsLostError) Unwrap() []error { return []error{ErrRowsLost, &e.unknown} }
 
-// abandonSteps prepares the lookup of a pipelined call. That has no answer while the call still waits for a lock.
-// If isNodeRunning, that node ends the call as CANCELED. A notice to the primary could overtake the cancel, and cause LOCK_LOST there.
-func (t *Txn) abandonSteps(isNodeRunning bool, primaryKey string) {
-	t.sendCancel()
-	if t.id == "" {
-		t.setID(t.getReservedID())
-	}
-	if isNodeRunning || primaryKey == "" || t.id == "" {
+// resolveSteps looks up a pipelined call with writes whose outcome reply, which may be nil, does not report.
+func (a *attempt) resolveSteps(reply *pb.Reply) {
+	a.sendCancel()                           // The lookup has no answer while the call still waits for a lock.
+	if a.setID(a.getKnownID()); a.id == "" { // Each pipelined call that is sent has a reserved ID.
+		a.failSteps(reply, fmt.Errorf("%w: the call ended before it was sent", ErrLockLost))
 		return
 	}
-	if target := t.client.pool.routes.Load().chooseResumeStream(t.stream); target != nil {
-		target.sendCall(failover.MakePrimaryAbandonCall(t.id, primaryKey))
+	// A running node ends the call as CANCELED. A notice to the primary could overtake the cancel, and cause LOCK_LOST there.
+	if isNodeRunning := reply != nil || a.cancelErr != nil && a.hasNodeRespondedSinceCancel(); !isNodeRunning {
+		a.sendToOtherNode(failover.MakePrimaryAbandonCall(a.id, a.primaryKey))
 	}
+	a.resolveCommit(func(err error) {
+		if err == nil {
+			a.end(a.inferRows())
+		} else {
+			a.failSteps(reply, err)
+		}
+	})
 }
 
-// resolveSteps returns the result of a pipelined call with writes whose outcome no reply has reported.
-func (t *Txn) resolveSteps(ctx context.Context, failed *stream, primaryKey string, steps []*pb.Step) ([]Row, error) {
-	if t.id == "" { // Each pipelined call that is sent has a reserved ID.
-		return nil, fmt.Errorf("%w: the call ended before it was sent", ErrLockLost)
+// failSteps ends a pipelined call with err, unless a failure has caused that and the call can begin again. reply may be nil.
+func (a *attempt) failSteps(reply *pb.Reply, err error) {
+	if errors.Is(err, ErrLockLost) {
+		err = cmp.Or(makeCancelError(a.cancelErr, reply), err)
 	}
-	if err := t.resolveCommit(ctx, failed, primaryKey); err != nil {
-		return nil, err
+	isLost := failover.IsLoss(reply) && IsRetryable(err)
+	if failover.IsOutcomeUnknown(reply) && (isLost || errors.Is(err, ErrCanceled) && !a.hasNodeRespondedSinceCancel()) {
+		a.releaseAbandonedCall(a.decodeCall())
 	}
-	return t.inferRows(primaryKey, steps)
+	if !isLost || a.cancelErr != nil || !a.resume.CanBeginAgain() || a.watchdog.hasReachedLimit() {
+		a.end(nil, err)
+		return
+	}
+	a.resume.AddPreviousID(a.getKnownID())
+	a.leaveStream()
+	a.resume.BeginAgain()
+	call := a.decodeCall()
+	a.id, a.isResolving, call.FirstSentAt = "", false, a.resume.CallTime
+	a.keepCall(call)
+	a.sendLockingCall(call, cmp.Or(a.primaryKey, string(call.Steps[0].Key)))
 }
 
-// isCommittedWithoutRows reports whether reply answers the repetition of a call that its previous node had committed.
-func isCommittedWithoutRows(reply *pb.Reply) bool {
-	return reply.GetOutcome() == pb.Outcome_OUTCOME_COMMITTED && len(reply.Rows) == 0
-}
-
-// inferRows returns the result of a committed call, if its steps alone determine that.
-func (t *Txn) inferRows(primaryKey string, steps []*pb.Step) ([]Row, error) {
-	rows := make([]Row, len(steps))
-	for index, step := range steps {
+// inferRows returns the result of the committed pipelined call, if its steps alone determine that.
+func (a *attempt) inferRows() (rows []*pb.Row, err error) {
+	for _, step := range a.decodeCall().Steps {
 		switch StepKind(step.Kind) {
 		case StepPut, StepExpect, StepExpectExists, StepIncrement:
-			rows[index].Exists = true
+			rows = append(rows, &pb.Row{Exists: true})
 		case StepDelete, StepExpectAbsent:
+			rows = append(rows, new(pb.Row))
 		default:
-			return nil, &rowsLostError{UnknownOutcomeError{TxnID: t.id, FirstWriteKey: primaryKey}}
+			return nil, &rowsLostError{UnknownOutcomeError{TxnID: a.id, FirstWriteKey: a.primaryKey}}
 		}
 	}
 	return rows, nil
-}
-
-func (t *Txn) canBeginAgain() bool { return t.resume.CanBeginAgain() && t.stream.supportsResume() }
-
-// prepareNewBegin makes the next call begin a transaction with a new ID.
-func (t *Txn) prepareNewBegin() {
-	t.resume.AddPreviousID(t.getKnownID())
-	_ = t.end(nil)
-	t.id = ""
-	t.resume.BeginAgain()
-}
-
-// handleLostSteps resolves a pipelined call without a known outcome, and repeats it if canBeginAgain.
-func (t *AsyncTxn) handleLostSteps(reply *pb.Reply) {
-	call, limit, failed := t.decodeCall(), t.state.watchdog, t.state.stream
-	canBeginAgain, lossErr := t.state.canBeginAgain(), t.state.makeCommitError(reply)
-	t.state.stopWatchdog()
-	t.state.abandonSteps(reply != nil, t.firstWriteKey)
-	t.state.resume.Disable()
-	go func() {
-		rows, err := []Row(nil), lossErr
-		if t.firstWriteKey != "" {
-			rows, err = t.state.resolveSteps(context.Background(), failed, t.firstWriteKey, call.Steps)
-		}
-		t.pipeline.post(func() {
-			if IsRetryable(err) && t.state.stream != nil {
-				t.state.releaseAbandonedCall(call)
-			}
-			if IsRetryable(err) && t.isCanceled { // The lookup has ended it, which its caller asked for.
-				err = makeCancelError(ErrCanceled, reply)
-			}
-			if !canBeginAgain || !IsRetryable(err) || limit.hasReachedLimit() {
-				t.endWithRows(rows, err)
-				return
-			}
-			t.beginStepsAgain(call, limit.getRemainingLimit())
-		})
-	}()
-}
-
-func (t *AsyncTxn) decodeCall() *pb.Call {
-	call := new(pb.Call)
-	_ = call.UnmarshalVT(t.encodedCall) // keepCall has encoded it.
-	return call
-}
-
-func (t *AsyncTxn) beginStepsAgain(call *pb.Call, limit LockOption) {
-	call.FirstSentAt = t.state.resume.CallTime
-	t.pipeline.handles.freeHandle(t.state.handle)
-	t.state.prepareNewBegin()
-	t.startLockingCall(call, cmp.Or(t.firstWriteKey, string(call.Steps[0].Key)), limit)
 }

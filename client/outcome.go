@@ -83,15 +83,20 @@ func (c *Client) requestOutcome(ctx context.Context, stream *stream, request *pb
 	return response, nil
 }
 
-// resolveCommit returns the result of a commit whose reply was lost on the stream failed.
-func (t *Txn) resolveCommit(ctx context.Context, failed *stream, firstWriteKey string) error {
-	isCommitted, err := t.client.pollOutcome(ctx, t.id, firstWriteKey, true, failed)
-	if err != nil {
-		t.client.unresolved.add(t.id, firstWriteKey)
-	} else if !isCommitted {
-		return fmt.Errorf("%w: the commit was interrupted and did not take effect", ErrLockLost)
-	}
-	return err
+// resolveCommit looks up the awaited call, a commit whose reply was lost, and passes its result to done.
+func (a *attempt) resolveCommit(done func(error)) {
+	a.stopWaiting()
+	a.awaited, a.isResolving = pb.Operation_OPERATION_UNSPECIFIED, true
+	ctx, id, primaryKey, failed := a.callContext, a.id, a.primaryKey, a.stream
+	go func() {
+		isCommitted, err := a.client.pollOutcome(ctx, id, primaryKey, true, failed)
+		if err != nil {
+			a.client.unresolved.add(id, primaryKey)
+		} else if !isCommitted {
+			err = fmt.Errorf("%w: the commit was interrupted and did not take effect", ErrLockLost)
+		}
+		a.executor.postCallback(func() { done(err) })
+	}()
 }
 
 // unresolvedCommits has the first write keys of the client's commits that ended with an unknown outcome.

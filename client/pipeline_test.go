@@ -104,9 +104,10 @@ func TestAsyncReadOnlyCommitReportsClose(t *testing.T) {
 }
 
 func TestAsyncCallsEndWhenTheNodeFails(t *testing.T) {
+	t.Parallel()
 	node := newNodeWithOnlyFirstReplies()
 	node.outcome.Store(int32(pb.Outcome_OUTCOME_COMMITTED))
-	store := connectToFakes(t, client.Options{NodeTimeout: time.Minute, OutcomeTimeout: time.Minute}, node)
+	store := connectToFakes(t, client.Options{NodeTimeout: 5 * time.Second, OutcomeTimeout: time.Minute}, node)
 	waiting, idle, committing := newAsyncDriver(t, store), newAsyncDriver(t, store), newAsyncDriver(t, store)
 	for _, driver := range []*asyncDriver{waiting, idle, committing} {
 		require.NoError(t, driver.lockKeys("key"))
@@ -114,8 +115,12 @@ func TestAsyncCallsEndWhenTheNodeFails(t *testing.T) {
 	waiting.Lock([]string{"other"}, client.Exclusive, client.LockOption{})
 	committing.Commit(oneWrite)
 	node.server.Stop()
+	(<-committing.callbacks)() // Each then waits for another node.
+	(<-idle.callbacks)()
+	idle.Lock([]string{"other"}, client.Exclusive, client.LockOption{})
 	require.ErrorIs(t, waiting.waitForResult(), client.ErrUnavailable)
-	require.ErrorIs(t, idle.lockKeys("other"), client.ErrLockLost)
+	require.ErrorIs(t, idle.waitForResult(), client.ErrLockLost)
+	(<-committing.callbacks)()
 
 	waiting.Begin(client.TxnOptions{})
 	waiting.Lock([]string{"key"}, client.Exclusive, client.LockOption{})
@@ -128,6 +133,33 @@ func TestAsyncCallsEndWhenTheNodeFails(t *testing.T) {
 	require.ErrorIs(t, waiting.waitForResult(), client.ErrClosed)
 	waiting.Begin(client.TxnOptions{})
 	require.ErrorIs(t, waiting.lockKeys("key"), client.ErrClosed)
+}
+
+func TestResultOfARefusedCallArrivesInALaterCallback(t *testing.T) {
+	driver := newAsyncDriver(t, connectToFakes(t, client.Options{}, new(fakeNode)))
+	driver.Lock(nil, client.Shared, client.LockOption{})
+	require.False(t, driver.hasResult)
+	require.ErrorIs(t, driver.waitForResult(), client.ErrInvalidArgument)
+}
+
+func TestBorrowedValuesCostNoAllocation(t *testing.T) {
+	store, callbacks := connectToFakes(t, client.Options{}, new(fakeNode)), make(chan func(), 100)
+	pipeline, err := store.NewPipeline(func(callback func()) { callbacks <- callback })
+	require.NoError(t, err)
+	pipeline.BorrowValues()
+	var addresses []*byte
+	txn := pipeline.NewTxn(func(rows []client.Row, err error) {
+		require.NoError(t, err)
+		require.Equal(t, "key", string(rows[0].Value))
+		require.Equal(t, len("key"), cap(rows[0].Value), "an append must not overwrite the next reply")
+		addresses = append(addresses, &rows[0].Value[0])
+	})
+	txn.Begin(client.TxnOptions{})
+	for range 5 {
+		txn.Lock([]string{"key"}, client.Shared, client.LockOption{})
+		(<-callbacks)()
+	}
+	require.Same(t, addresses[2], addresses[4], "the pipeline alternates between two buffers")
 }
 
 func TestLargeAsyncStepsWaitForTheUploadWindow(t *testing.T) {

@@ -30,7 +30,6 @@ type pool struct {
 	goroutines *sync.WaitGroup
 	changed    wakeup.Signal
 	routes     atomic.Pointer[routes]
-	pipelines  pipelineSet
 	identity   clusterIdentity
 	// nextAddresses, unless it is nil, replaces addresses.
 	nextAddresses atomic.Pointer[[]string]
@@ -129,7 +128,7 @@ func (p *pool) checkConnections() {
 func (p *pool) startConnection(address string) {
 	started := &connection{
 		address: address, position: failover.ComputeNodePosition(address),
-		queued: wakeup.NewSignal(), changed: p.changed, pipelines: &p.pipelines, identity: &p.identity,
+		queued: wakeup.NewSignal(), changed: p.changed, identity: &p.identity,
 	}
 	started.ctx, started.close = context.WithCancelCause(p.ctx)
 	started.unaryContext, started.cancelUnaryCalls = context.WithCancel(started.ctx)
@@ -212,23 +211,28 @@ func (p *pool) waitForNameServer(ctx context.Context) {
 // waitForRoutes passes the current routes and each later version with a stream to accept, until
 // it returns true or Options.NodeTimeout has passed.
 func (p *pool) waitForRoutes(ctx context.Context, accept func(*routes) bool) error {
-	var timeout <-chan time.Time
-	for {
-		routes := p.routes.Load()
-		if accept(routes) {
-			return nil
+	var deadline time.Time
+	for routes := p.routes.Load(); !accept(routes); routes = p.routes.Load() {
+		if deadline.IsZero() {
+			deadline = time.Now().Add(p.options.NodeTimeout)
 		}
-		if timeout == nil {
-			timeout = time.After(p.options.NodeTimeout)
+		if err := p.waitForNextRoutes(ctx, routes, deadline); err != nil {
+			return err
 		}
-		select {
-		case <-routes.replaced:
-		case <-timeout:
-			return fmt.Errorf("%w: no node was usable for %v: %s", ErrUnavailable, p.options.NodeTimeout, p.routes.Load().lastFailure)
-		case <-ctx.Done():
-			return makeContextError(ctx)
-		case <-p.ctx.Done():
-			return ErrClosed
-		}
+	}
+	return nil
+}
+
+// waitForNextRoutes returns nil once a version with a stream has replaced previous. deadline is Options.NodeTimeout after the first wait.
+func (p *pool) waitForNextRoutes(ctx context.Context, previous *routes, deadline time.Time) error {
+	select {
+	case <-previous.replaced:
+		return nil
+	case <-time.After(time.Until(deadline)):
+		return fmt.Errorf("%w: no node was usable for %v: %s", ErrUnavailable, p.options.NodeTimeout, p.routes.Load().lastFailure)
+	case <-ctx.Done():
+		return makeContextError(ctx)
+	case <-p.ctx.Done():
+		return ErrClosed
 	}
 }

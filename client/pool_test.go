@@ -38,13 +38,13 @@ func connectToOneOfTwo(t *testing.T) (store *client.Client, txn *client.Txn, act
 	return store, txn, active, spare
 }
 
-func TestPausedNodeIsReplacedUntilItResumes(t *testing.T) {
+func TestPausedNodeIsReplacedAndItsTransactionsMove(t *testing.T) {
 	store, txn, active, spare := connectToOneOfTwo(t)
 	active.pause.Lock()
 	waitUntilUsed(t, store, spare)
 	active.pause.Unlock()
 	require.NoError(t, txn.Commit(t.Context()))
-	waitUntilDisconnected(t, spare)
+	waitUntilDisconnected(t, active)
 }
 
 func TestDrainingNodeKeepsItsOpenTransactions(t *testing.T) {
@@ -55,11 +55,29 @@ func TestDrainingNodeKeepsItsOpenTransactions(t *testing.T) {
 	waitUntilDisconnected(t, active)
 }
 
-func TestStoppedNodeIsReplacedAndLosesItsLocks(t *testing.T) {
+func TestStoppedNodeIsReplacedAndItsTransactionsMove(t *testing.T) {
 	store, txn, active, spare := connectToOneOfTwo(t)
 	active.server.Stop()
 	waitUntilUsed(t, store, spare)
+	require.NoError(t, txn.Commit(t.Context()))
+}
+
+func TestCommitAfterTheStopOfTheOnlyNodeHasLostItsLocks(t *testing.T) {
+	t.Parallel()
+	node := new(fakeNode)
+	txn := connectToFakes(t, client.Options{NodeTimeout: 2 * time.Second}, node).Begin(client.TxnOptions{})
+	require.NoError(t, txn.Delete(t.Context(), "key"))
+	node.server.Stop()
+	time.Sleep(severalHealthChecks)
 	require.ErrorIs(t, txn.Commit(t.Context()), client.ErrLockLost)
+}
+
+func TestNodeOfAnOldReleaseIsRefused(t *testing.T) {
+	t.Parallel()
+	node := &fakeNode{isOldRelease: true}
+	node.start(t)
+	_, err := client.Connect(t.Context(), client.Options{Addresses: []string{node.address}, NodeTimeout: 2 * time.Second})
+	require.ErrorContains(t, err, "upgrade the cluster before its clients")
 }
 
 func TestRestartedNodeIsUsedAgain(t *testing.T) {

@@ -35,7 +35,7 @@ func (s *uploadWindows) paceSnapshotRead(ctx context.Context, expectedBytes int,
 	if expectedBytes >= minPacedBytes {
 		pending := s.requestUpload(snapshotReadClass, expectedBytes, time.Time{})
 		pending.timeout = commitUploadTimeout // It waits for no lock either.
-		if !pending.waitForAdmission(ctx, nil) {
+		if !pending.waitForAdmission(ctx) {
 			return makeContextError(ctx)
 		}
 		defer func() { pending.finishCall(err) }()

@@ -11,17 +11,17 @@ import (
 const minPacedReplyBytes = 16 << 10
 
 // recordFirstReply takes the reply to a transaction's first call.
-func (t *Txn) recordFirstReply(reply *pb.Reply) {
-	t.stream.updateCredits(func() { t.stream.credits.HandleReply(reply) })
-	if len(reply.Rows) == 0 || t.options.DeadlineHint.IsZero() {
+func (a *attempt) recordFirstReply(reply *pb.Reply) {
+	a.stream.updateCredits(func() { a.stream.credits.HandleReply(reply) })
+	if len(reply.Rows) == 0 || a.options.DeadlineHint.IsZero() {
 		return
 	}
 	byteCount := 0
 	for _, row := range reply.Rows {
 		byteCount += len(row.Value)
 	}
-	if uploads := &t.client.uploads; byteCount >= minPacedReplyBytes || uploads.estimateReplyBytes(t.options.Class, t.options.DeadlineHint) > 0 {
-		uploads.addReplySample(t.options.Class, byteCount)
+	if uploads := &a.client.uploads; byteCount >= minPacedReplyBytes || uploads.estimateReplyBytes(a.options.Class, a.options.DeadlineHint) > 0 {
+		uploads.addReplySample(a.options.Class, byteCount)
 	}
 }
 

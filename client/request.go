@@ -12,6 +12,8 @@ import (
 type request struct {
 	call      pb.Call
 	keyBuffer []byte
+	// firstWriteKey selects the primary of a commit.
+	firstWriteKey string
 }
 
 var requestPool = sync.Pool{New: func() any { return new(request) }}
@@ -24,7 +26,7 @@ func newRequest(operation pb.Operation) *request {
 
 func (r *request) release() {
 	r.call.ResetVT()
-	r.keyBuffer = r.keyBuffer[:0]
+	r.keyBuffer, r.firstWriteKey = r.keyBuffer[:0], ""
 	requestPool.Put(r)
 }
 
@@ -35,26 +37,21 @@ func (r *request) copyKey(key string) []byte {
 	return r.keyBuffer[start:]
 }
 
-// moveLastWriteToFront makes the shard of the last write the primary, which releases its rows first.
-func (r *request) moveLastWriteToFront() {
-	writes := r.call.Writes
-	last := writes[len(writes)-1]
-	copy(writes[1:], writes)
-	writes[0] = last
-}
-
-// addCommitWrite is addWrite that puts the first write of contendedKey first. It returns the key of the first write.
-func (r *request) addCommitWrite(key string, row Row, firstKey string, contendedKey []byte) string {
-	r.addWrite(key, row)
-	if firstKey == "" || key != firstKey && key == string(contendedKey) {
-		r.moveLastWriteToFront()
-		return key
+func newLockRequest(keys []string, mode LockMode) *request {
+	request := newRequest(pb.Operation_OPERATION_LOCK_SHARED)
+	call := &request.call
+	if mode == Exclusive {
+		call.Operation = pb.Operation_OPERATION_LOCK_EXCLUSIVE
 	}
-	return firstKey
+	for _, key := range keys {
+		call.Keys = append(call.Keys, request.copyKey(key))
+	}
+	return request
 }
 
-// addWrite reuses the Write messages that ResetVT leaves in the slice's capacity.
-func (r *request) addWrite(key string, row Row) {
+// addWrite puts the first write of contendedKey first. That makes its shard the primary, which releases its rows first.
+// It reuses the Write messages that ResetVT leaves in the slice's capacity.
+func (r *request) addWrite(key string, row Row, contendedKey []byte) {
 	index := len(r.call.Writes)
 	r.call.Writes = slices.Grow(r.call.Writes, 1)[:index+1]
 	if r.call.Writes[index] == nil {
@@ -64,4 +61,8 @@ func (r *request) addWrite(key string, row Row) {
 	write.Key = r.copyKey(key)
 	write.Value = row.Value
 	write.Delete = !row.Exists
+	if index == 0 || key != r.firstWriteKey && key == string(contendedKey) {
+		copy(r.call.Writes[1:], r.call.Writes)
+		r.call.Writes[0], r.firstWriteKey = write, key
+	}
 }

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"cmp"
-
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -32,32 +30,18 @@ func (s *stream) assignID(selected *input, call *pb.Call) bool {
 	return true
 }
 
-// getReservedID returns the ID of the transaction's first call, or "" if it has none. The caller must have canceled
-// that call, or its stream must have failed: a call that waits for a credit gets its ID when it is sent.
-func (t *Txn) getReservedID() string {
-	s := t.stream
+// getKnownID returns the ID that a reply has reported, or else that of the first call, or "" if that has none. The caller must
+// have canceled that call, or its stream must have failed: a call that waits for a credit gets its ID when it is sent.
+func (a *attempt) getKnownID() string {
+	s := a.stream
+	if a.id != "" || s == nil {
+		return a.id
+	}
 	s.mutex.Lock()
-	sequence := cmp.Or(t.reservedSequence, s.lateSequences[t.handle])
+	sequence := s.handles.findSlot(a.handle).sequence
 	s.mutex.Unlock()
 	if sequence == 0 {
 		return ""
 	}
 	return model.TxnID{Sequence: sequence, Coordinator: s.placement.Load().GetReservedIds().GetCoordinator()}.String()
-}
-
-// getKnownID returns the ID that a reply has reported, or else getReservedID.
-func (t *Txn) getKnownID() string {
-	if t.id != "" || t.stream == nil {
-		return t.id
-	}
-	return t.getReservedID()
-}
-
-// releaseAbandonedCall has another node free the rows of call, which the transaction has sent and can never commit.
-// They would otherwise stay locked for timers.coordinator if its node has failed.
-func (t *Txn) releaseAbandonedCall(call *pb.Call) {
-	id := t.getKnownID()
-	if target := t.client.pool.routes.Load().chooseResumeStream(t.stream); target != nil && id != "" {
-		target.sendCall(t.resume.MakeAbandonCall(id, call))
-	}
 }

@@ -43,12 +43,12 @@ func (c *Client) RunTransaction(ctx context.Context, options TxnOptions, body fu
 	options.AcceptProvisional = true
 	previous := c.failedAttempts.takeAttempts(options.Age)
 	var txn *Txn
-	defer func() { c.failedAttempts.addAttempts(txn.Age(), txn.previous) }() // The caller may retry with that age, also after a panic.
+	defer func() { c.failedAttempts.addAttempts(txn.Age(), txn.attempt.previous) }() // The caller may retry with that age, also after a panic.
 	for {
-		txn = &Txn{client: c, options: options, exclusiveKeys: exclusiveKeys, isRetriedByClient: true}
-		txn.inheritAttempts(previous)
+		txn = c.newTxn(options, previous)
+		txn.exclusiveKeys, txn.attempt.isRetriedByClient = exclusiveKeys, true
 		err := txn.runAttempt(ctx, body)
-		options.Age, previous = txn.Age(), txn.previous
+		options.Age, previous = txn.Age(), txn.attempt.previous
 		if txn.isValidated() {
 			c.retryBudget.CreditServedAttempt(schedule.isCharged)
 			return err
@@ -56,17 +56,17 @@ func (c *Client) RunTransaction(ctx context.Context, options TxnOptions, body fu
 		if !txn.shouldRetry() {
 			return err
 		}
-		if isRetried, waitErr := schedule.waitForRetry(ctx, c.pool.ctx.Done(), txn.err); !isRetried {
+		if isRetried, waitErr := schedule.waitForRetry(ctx, c.pool.ctx.Done(), txn.Err()); !isRetried {
 			return cmp.Or(waitErr, err)
 		}
-		if errors.Is(txn.err, ErrDeadlock) {
+		if errors.Is(txn.Err(), ErrDeadlock) {
 			exclusiveKeys = txn.collectUpgradedKeys()
 		}
 	}
 }
 
 func (t *Txn) shouldRetry() bool {
-	return IsRetryable(t.err) && (t.options.RetryLockLimits || !t.hasReachedLockLimit)
+	return IsRetryable(t.Err()) && (t.attempt.options.RetryLockLimits || !t.attempt.hasReachedLockLimit)
 }
 
 // retrySchedule decides when one call of RunTransaction makes its next attempt.

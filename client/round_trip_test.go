@@ -42,7 +42,7 @@ func TestEachPlacementOfOneResponseAnswersAPing(t *testing.T) {
 	s := newStream(c, nil)
 	for _, isAvoided := range []bool{true, false} {
 		s.roundTrips.recordPing()
-		batch.AppendFields(&pb.SessionResponse{Placement: &pb.Placement{LoopCount: 1, Avoided: isAvoided}})
+		batch.AppendFields(&pb.SessionResponse{Placement: &pb.Placement{LoopCount: 1, ResumesSteps: true, Avoided: isAvoided}})
 	}
 	s.session = scriptedSession{message: batch.TakeMessages(nil)[0]}
 	require.NoError(t, s.receiveResponse(new(rpcbatch.Message)))

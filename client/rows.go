@@ -1,6 +1,10 @@
 package client
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
+)
 
 // Row is the value of a key, or its absence. The caller owns Value.
 type Row struct {
@@ -10,7 +14,7 @@ type Row struct {
 
 func (r Row) clone() Row { return Row{Value: bytes.Clone(r.Value), Exists: r.Exists} }
 
-// heldRow is a locked row as its transaction sees it.
+// heldRow is a locked row as its transaction sees it. Its value is in a buffer of package bufferpool if isWritten, and otherwise in its reply.
 type heldRow struct {
 	key       string
 	row       Row
@@ -18,6 +22,22 @@ type heldRow struct {
 	isWritten bool
 	// isUpgradeRequested is set when the exclusive lock is requested after the shared one.
 	isUpgradeRequested bool
+}
+
+func (h *heldRow) setWrite(row Row) {
+	h.releaseValue()
+	if h.row, h.isWritten = row, true; len(row.Value) > 0 {
+		h.row.Value = bufferpool.Clone(row.Value)
+	} else {
+		h.row = row.clone() // It stays nil or empty.
+	}
+}
+
+func (h *heldRow) releaseValue() {
+	if h.isWritten {
+		bufferpool.Release(h.row.Value)
+	}
+	h.row = Row{}
 }
 
 func (h *heldRow) getWriteBytes() int {
@@ -79,7 +99,7 @@ func (s *rowSet) addGrant(key string, mode LockMode, row Row) {
 	if s.rows == nil {
 		s.rows = s.inline[:0]
 	}
-	s.rows = append(s.rows, heldRow{key: key, row: row.clone(), mode: mode})
+	s.rows = append(s.rows, heldRow{key: key, row: row, mode: mode})
 	if len(s.rows) <= maxScannedRows {
 		return
 	}

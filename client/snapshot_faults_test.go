@@ -69,7 +69,7 @@ func beginOnSnapshotNodes(t *testing.T, nodes ...*snapshotNode) (*client.Client,
 	for _, node := range nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		node.timestamp, node.address, node.server = 1, listener.Addr().String(), grpc.NewServer()
+		node.address, node.server = listener.Addr().String(), grpc.NewServer()
 		pb.RegisterStoreServiceServer(node.server, node)
 		pb.RegisterSnapshotServiceServer(node.server, node)
 		pb.RegisterRestoreServiceServer(node.server, node)

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"errors"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -13,9 +15,11 @@ import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/begincredit"
 	"github.com/edgechase/edgechase/internal/base/bufferpool"
-	"github.com/edgechase/edgechase/internal/base/failover"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 )
+
+// errNodeTooOld refuses a node that would commit a repeated pipelined call again.
+var errNodeTooOld = errors.New("the node runs a release that cannot resume pipelined calls; upgrade the cluster before its clients")
 
 // stream multiplexes transactions over one session, which the node binds to one
 // event loop. Its queue holds at most one call and one cancel per transaction.
@@ -34,63 +38,74 @@ type stream struct {
 	// creditTimer runs the timers of credits at creditTimerDeadline.
 	creditTimer         *time.Timer
 	creditTimerDeadline time.Duration
-	// lateSequences has, by handle, the pb.Call.TxnSequence of each open transaction whose first call was sent after a wait for a credit.
-	lateSequences map[uint64]uint64
-	// pinnedTxns has, by handle, each open transaction that has sent values, or a resume without a reply.
-	pinnedTxns       map[uint64]pinnedTxn
-	mainBytesByClass map[string]int
-	pending          map[uint64]replyChannel // by handle; nil once the stream has ended
-	txns             map[uint64]*Txn         // the open ones that belong to no pipeline, by handle
-	lastHandle       uint64
+	handles             handleTable
+	mainBytesByClass    map[string]int
+	hasFailed           bool
+
+	// The receiver owns these. They have the replies of one message.
+	elements [][]byte
+	accepted []acceptedReply
+}
+
+// acceptedReply answers the awaited call of an attempt of executor.
+type acceptedReply struct {
+	queuedReply
+	executor executor
 }
 
 func newStream(c *connection, session grpc.ClientStream) *stream {
 	s := &stream{
 		connection: c, session: session, main: input{queued: c.queued},
-		lateSequences: map[uint64]uint64{}, pinnedTxns: map[uint64]pinnedTxn{}, mainBytesByClass: map[string]int{},
-		pending: map[uint64]replyChannel{}, txns: map[uint64]*Txn{}, creditTimerDeadline: math.MaxInt64,
+		handles: makeHandleTable(), mainBytesByClass: map[string]int{}, creditTimerDeadline: math.MaxInt64,
 	}
 	s.credits = begincredit.NewQueue((*creditOutput)(s))
 	return s
 }
 
-// sendAwaitedCall queues a call whose reply goes to txn.replies, after assigning a handle if it is the first.
-// It returns false if the stream has ended.
-func (s *stream) sendAwaitedCall(call *pb.Call, txn *Txn) bool {
+// addAttempt gives call, the first of a on this stream, a handle, and queues it. It returns false if the stream has failed or has no ID for it.
+func (s *stream) addAttempt(a *attempt, call *pb.Call) (isAccepted bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.pending == nil {
+	if s.hasFailed {
 		return false
 	}
-	if call.Begin {
-		s.lastHandle++
-		call.Handle = s.lastHandle
-	}
-	if call.Operation != pb.Operation_OPERATION_RESUME {
-		s.pending[call.Handle] = txn.replies
-		txn.pendingMove = s.selectMove(txn, failover.PendingCall{Operation: call.Operation})
-	}
-	if !s.submitCall(call, txn.options.Class) {
-		delete(s.pending, call.Handle)
+	if call.Handle = s.handles.allocateHandle(a); !s.submitCall(call) {
+		s.handles.freeHandle(call.Handle)
 		return false
 	}
-	if call.Begin {
-		s.openCount.Add(1)
-		s.txns[call.Handle] = txn
-	}
-	s.connection.pacer.expediteHolder(txn)
+	s.openCount.Add(1)
 	return true
 }
 
-func (s *stream) removeTxn(txn *Txn) {
+func (s *stream) removeAttempt(handle uint64) {
 	s.openCount.Add(-1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.txns, txn.handle)
-	delete(s.lateSequences, txn.handle)
-	s.unpinTxn(txn.handle)
-	s.credits.ReturnCredit(txn.handle, nil)
+	s.unpinAttempt(s.handles.findSlot(handle))
+	s.handles.freeHandle(handle)
+	s.credits.ReturnCredit(handle, nil)
 	s.scheduleCreditTimer()
+}
+
+// postToAttempts runs callback, on its executor, for the attempt of each of handles that is still on this stream by then.
+// It holds the mutex while it iterates over handles.
+func (s *stream) postToAttempts(handles iter.Seq[uint64], callback func(*attempt)) {
+	slotsByExecutor := map[executor][]handleSlot{}
+	s.mutex.Lock()
+	for handle := range handles {
+		slot := s.handles.findSlot(handle)
+		slotsByExecutor[slot.executor] = append(slotsByExecutor[slot.executor], *slot)
+	}
+	s.mutex.Unlock()
+	for owner, slots := range slotsByExecutor {
+		owner.postCallback(func() {
+			for _, slot := range slots {
+				if slot.attempt.stream == s && slot.attempt.handle == slot.handle {
+					callback(slot.attempt)
+				}
+			}
+		})
+	}
 }
 
 // sendCancel queues a cancel, which has no reply of its own. An evacuated connection still sends it.
@@ -105,17 +120,14 @@ func (s *stream) sendPing() {
 	s.connection.queued.Notify()
 }
 
-// sendCall is sendClassCall for a call without values.
-func (s *stream) sendCall(call *pb.Call) { s.sendClassCall(call, "") }
-
-// sendClassCall queues a call of a transaction in class, for which no goroutine waits. It returns false if the stream has ended.
-func (s *stream) sendClassCall(call *pb.Call, class string) bool {
+// sendCall queues a later call of an attempt, or one without a handle. It returns false if the stream has failed.
+func (s *stream) sendCall(call *pb.Call) (isAccepted bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.pending == nil && call.Operation == pb.Operation_OPERATION_CANCEL {
-		s.queueCall(call, class)
+	if s.hasFailed && call.Operation == pb.Operation_OPERATION_CANCEL {
+		s.queueCall(call)
 	}
-	return s.pending != nil && s.submitCall(call, class)
+	return !s.hasFailed && s.submitCall(call)
 }
 
 // takeMessages appends what is due to be sent to destination.
@@ -146,7 +158,11 @@ func (s *stream) receiveResponse(message *rpcbatch.Message) error {
 	}
 	defer bufferpool.Release(*message)
 	s.connection.recordResponse()
-	otherFields, err := message.VisitElements(s.deliverReply)
+	otherFields, err := message.VisitElements(func(encoded []byte) error {
+		s.elements = append(s.elements, encoded)
+		return nil
+	})
+	s.deliverReplies()
 	// Fields are decoded one at a time, because protobuf would merge the placements that answer several pings.
 	for err == nil && len(otherFields) > 0 {
 		_, _, fieldBytes := protowire.ConsumeField(otherFields) // VisitElements has validated it.
@@ -159,20 +175,48 @@ func (s *stream) receiveResponse(message *rpcbatch.Message) error {
 	return err
 }
 
-func (s *stream) deliverReply(encoded []byte) error {
-	if pipeline := s.connection.pipelines.findOwner(encoded); pipeline != nil {
-		pipeline.queueReply(encoded)
-		return nil
-	}
-	handle := peekHandle(encoded)
+// deliverReplies passes s.elements to the executors. It holds the mutex neither for a copy nor for the post function of a Pipeline.
+func (s *stream) deliverReplies() {
 	s.mutex.Lock()
-	replies, isPending := s.pending[handle]
-	delete(s.pending, handle)
-	s.mutex.Unlock()
-	if isPending {
-		replies <- append([]byte{}, encoded...) // The application keeps its values, and nil would mean a lost reply.
+	for _, encoded := range s.elements {
+		if reply, isDue := s.acceptReply(encoded); isDue {
+			s.accepted = append(s.accepted, reply)
+		}
 	}
-	return nil
+	s.mutex.Unlock()
+	for _, reply := range s.accepted {
+		reply.executor.queueReply(reply.queuedReply)
+	}
+	clear(s.elements)
+	clear(s.accepted)
+	s.elements, s.accepted = s.elements[:0], s.accepted[:0]
+}
+
+// acceptReply needs s.mutex. A node also answers a handle that has no call, for example after a resume that has failed.
+func (s *stream) acceptReply(encoded []byte) (reply acceptedReply, isDue bool) {
+	slot := s.handles.findSlot(peekHandle(encoded))
+	if slot == nil || !slot.isReplyDue {
+		return acceptedReply{}, false
+	}
+	slot.isReplyDue = false
+	return acceptedReply{queuedReply{streamHandle{s, slot.handle}, slot.attempt, encoded}, slot.executor}, true
+}
+
+// peekHandle returns the handle of an encoded reply, or 0 if it has none.
+func peekHandle(encoded []byte) uint64 {
+	const handleField protowire.Number = 1
+	for {
+		number, wireType, tagSize := protowire.ConsumeTag(encoded)
+		if number == handleField && wireType == protowire.VarintType {
+			handle, _ := protowire.ConsumeVarint(encoded[tagSize:])
+			return handle
+		}
+		_, _, size := protowire.ConsumeField(encoded)
+		if size < 0 {
+			return 0
+		}
+		encoded = encoded[size:]
+	}
 }
 
 func (s *stream) applyStatus(response *pb.SessionResponse) error {
@@ -185,6 +229,9 @@ func (s *stream) applyStatus(response *pb.SessionResponse) error {
 		s.connection.changed.Notify()
 	}
 	if placement := response.Placement; placement != nil {
+		if !placement.ResumesSteps {
+			return errNodeTooOld
+		}
 		if err := s.connection.identity.checkID(placement.ClusterId); err != nil {
 			return err
 		}
@@ -200,20 +247,11 @@ func (s *stream) applyStatus(response *pb.SessionResponse) error {
 	return nil
 }
 
-// failRequests ends the pending requests without a reply, refuses later ones, and has the transactions resumed.
+// failRequests refuses later calls, and has the attempts continue elsewhere.
 func (s *stream) failRequests() {
 	s.mutex.Lock()
 	s.credits.AbandonCalls()
-	pending, txns := s.pending, s.txns
-	s.pending, s.txns = nil, nil
+	s.hasFailed = true
 	s.mutex.Unlock()
-	for _, replies := range pending {
-		replies <- nil
-	}
-	for _, txn := range txns {
-		go txn.resumeBetweenCalls(txn.client.pool.ctx, s)
-	}
-	for _, pipeline := range s.connection.pipelines.list() {
-		pipeline.post(func() { pipeline.resumeTxns(s) })
-	}
+	s.postToAttempts(s.handles.listHandles, (*attempt).continueElsewhere)
 }

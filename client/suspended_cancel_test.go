@@ -37,16 +37,19 @@ func TestSuspensionDoesNotConfirmACancel(t *testing.T) {
 // A node sends nothing more for a suspended call, so a cancel has no reply to wait for.
 func TestCancelEndsASuspendedCallWithoutATarget(t *testing.T) {
 	t.Parallel()
-	node := &fakeNode{reservedIDs: &pb.ReservedIDs{FirstSequence: 1, Count: 100}, intercept: func(call *pb.Call, reply *pb.Reply) *pb.Reply {
-		if call.Operation == pb.Operation_OPERATION_CANCEL {
+	node := &fakeNode{reservedIDs: &pb.ReservedIDs{FirstSequence: 1, Count: 100}}
+	node.intercept = func(call *pb.Call, reply *pb.Reply) *pb.Reply {
+		if node.isDraining.Store(true); call.Operation == pb.Operation_OPERATION_CANCEL {
 			return nil
 		}
 		return &pb.Reply{Handle: reply.Handle}
-	}}
+	}
 	driver := newAsyncDriver(t, connectToFakes(t, client.Options{NodeTimeout: testTimeout, OutcomeTimeout: time.Hour}, node))
 	driver.CommitSteps(nil, []client.Step{client.Put("key", nil)}, client.LockOption{})
+	time.Sleep(2 * severalHealthChecks) // The answer to a ping reports the drain.
 	(<-driver.callbacks)()
 	require.False(t, driver.hasResult)
+	require.EqualValues(t, 1, node.beginCount.Load())
 	driver.Cancel()
 	for timeout := time.After(testTimeout); !driver.hasResult; {
 		select {

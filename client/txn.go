@@ -6,65 +6,18 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/edgechase/edgechase/internal/base/failover"
-	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/wakeup"
 )
 
 // Txn is one attempt of a transaction. It is not safe for concurrent use: to
 // interrupt a blocked call, cancel its context. It holds its locks until Commit,
 // Rollback or an error, so always defer Rollback.
 type Txn struct {
-	client  *Client
-	options TxnOptions
-	// mutex excludes resumeBetweenCalls. Each method that uses stream or writes options holds it until it returns.
-	mutex  sync.Mutex
-	resume failover.State
-	// stream and handle are set by the first call that is sent.
-	stream *stream
-	handle uint64
-	id     string
-	// previousHandles has the streams that the transaction has left with locks, and on which it is not yet canceled.
-	previousHandles []streamHandle
-	// routingShard is the shard whose leader the first call prefers.
-	routingShard model.ShardID
-	// reservedSequence is pb.Call.TxnSequence of the first call.
-	reservedSequence uint64
-	// commitReservation, unless it is nil, keeps room in an upload window for the commit.
-	commitReservation *upload
-	// lockPoint, contendedKey and isProvisional are the latest values of those fields of pb.Reply.
-	lockPoint         uint64
-	contendedKey      []byte
-	isProvisional     bool
-	hasCommittedSteps bool
-	// resumeNode has got the last resume, or is 0.
-	resumeNode model.NodeID
-	// replies is set while a call is pending.
-	replies replyChannel
-	// pendingMove is how the pending call can leave a draining node. The mutex of its stream guards it.
-	pendingMove failover.Move
-	// err is set when the transaction ends, and is returned by all later calls.
-	err error
-	// watchdog is set while a lock call with a limit is pending.
-	watchdog *watchdog
-	// responseCountAtCancel is connection.responseCount when cancelCall last ran.
-	responseCountAtCancel uint64
-	// hasReachedLockLimit means that the limit of a lock call caused err.
-	hasReachedLockLimit bool
-	idle                idlePeriod
-
-	// previous has the attempts that the first call must name, and after the end those that a retry must.
-	previous  previousAttempts
-	firstCall callShards
-	// hasOutcomeReply means that a reply has reported the failure that ended the transaction, and that it is no cancel.
-	hasOutcomeReply bool
-	// hasAsyncCancel means that AsyncTxn.Cancel has preceded the end.
-	hasAsyncCancel bool
-	// hasUnconfirmedRollback means that no ROLLED_BACK has answered the rollback of an attempt that has sent a call.
-	hasUnconfirmedRollback bool
-	// hasPanicked means that the body of RunTransaction has not returned, so that its caller does not get err.
-	hasPanicked bool
-	// isRetriedByClient keeps previous out of Client.failedAttempts, where another transaction with the same age could take it.
-	isRetriedByClient bool
+	// mutex serializes the attempt. The caller holds it during a call, except while it waits. See txn_executor.go.
+	mutex   sync.Mutex
+	attempt attempt
+	inbox   txnInbox
+	result  callResult
 
 	// runContext is the context of RunTransaction, or nil. stopRelease undoes releaseWhenRunEnds.
 	runContext  context.Context
@@ -73,28 +26,35 @@ type Txn struct {
 	// Of the transactions that upgrade one row together, all but one are victims.
 	exclusiveKeys map[string]bool
 
-	held       rowSet
-	lockCount  int
-	writeBytes int
+	held              rowSet
+	lockCount         int
+	writeBytes        int
+	hasCommittedSteps bool
 }
 
 // Begin returns a new transaction. Nothing is sent until its first lock.
 func (c *Client) Begin(options TxnOptions) *Txn {
-	txn := &Txn{client: c, options: options}
-	txn.inheritAttempts(c.failedAttempts.takeAttempts(options.Age))
-	return txn
+	return c.newTxn(options, c.failedAttempts.takeAttempts(options.Age))
+}
+
+func (c *Client) newTxn(options TxnOptions, previous previousAttempts) *Txn {
+	t := &Txn{inbox: txnInbox{arrived: wakeup.NewSignal()}}
+	a := &t.attempt
+	a.client, a.executor, a.receiver, a.isBlocking = c, t, t, true
+	a.begin(options, previous)
+	return t
 }
 
 // ID returns the ID under which the cluster records this attempt. It is empty
 // until the first call has been answered.
-func (t *Txn) ID() string { return t.id }
+func (t *Txn) ID() string { return t.attempt.id }
 
 // Age returns the value for TxnOptions.Age of a retry.
-func (t *Txn) Age() uint64 { return t.options.Age }
+func (t *Txn) Age() uint64 { return t.attempt.options.Age }
 
 // Err returns nil while the transaction is open as far as the client knows, and
 // afterwards the error that all its calls return.
-func (t *Txn) Err() error { return t.err }
+func (t *Txn) Err() error { return t.attempt.err }
 
 // Get locks key in shared mode and returns its row, including this transaction's writes.
 func (t *Txn) Get(ctx context.Context, key string, options ...LockOption) (Row, error) {
@@ -200,7 +160,7 @@ func (t *Txn) writeRow(ctx context.Context, key string, row Row, options []LockO
 	if err != nil {
 		return err
 	}
-	held.row, held.isWritten = row.clone(), true
+	held.setWrite(row)
 	t.writeBytes = writeBytes
 	return nil
 }
@@ -215,57 +175,40 @@ func (t *Txn) holdRow(ctx context.Context, key string, mode LockMode, options []
 	return t.held.find(key), nil
 }
 
-// checkOpen returns nil if the transaction may continue. If a context has ended, it
-// cancels the transaction.
-func (t *Txn) checkOpen(ctx context.Context) error {
-	if t.err != nil {
-		return t.err
+// acquireLocks makes one lock call for distinct, valid keys, and adds their rows to t.held.
+func (t *Txn) acquireLocks(ctx context.Context, keys []string, mode LockMode, options []LockOption) error {
+	if err := cmp.Or(t.attempt.options.validate(), checkLimit("transaction lock count", t.lockCount+len(keys), MaxTxnLocks)); err != nil {
+		return err
 	}
-	err := t.getContextError(ctx)
-	if err == nil {
+	if mode == Exclusive {
+		t.held.markUpgrades(keys)
+	}
+	t.attempt.options.setDefaultClass()
+	rows, err := t.runCall(ctx, func() { t.attempt.startLock(newLockRequest(keys, mode), keys[0], mergeLockOptions(options)) })
+	if err != nil {
+		return err
+	}
+	for index, key := range keys {
+		t.held.addGrant(key, mode, rows[index])
+	}
+	t.lockCount += len(keys)
+	t.releaseWhenRunEnds()
+	return nil
+}
+
+// checkOpen returns nil if the transaction may continue. If a context has ended, it
+// cancels the transaction, without waiting for a reply.
+func (t *Txn) checkOpen(ctx context.Context) error {
+	if t.attempt.err != nil {
+		return t.attempt.err
+	}
+	cause := t.getContextError(ctx)
+	if cause == nil {
 		return nil
 	}
-	return t.cancelWithError(err)
-}
-
-// cancelWithError ends the transaction between its calls, on the node too, without waiting for a reply.
-func (t *Txn) cancelWithError(err error) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.sendCancel()
-	return t.end(err)
-}
-
-func (t *Txn) sendCancel() {
-	if t.stream != nil {
-		t.stream.sendCancel(t.handle)
-	}
-}
-
-// cancelCall is sendCancel for a pending call. Its ping shows whether the node runs, because the reply can wait behind values.
-func (t *Txn) cancelCall() {
-	t.responseCountAtCancel = t.stream.connection.responseCount.Load()
-	t.sendCancel()
-	t.stream.sendPing()
-}
-
-func (t *Txn) hasNodeRespondedSinceCancel() bool {
-	return t.stream.connection.responseCount.Load() > t.responseCountAtCancel && t.stream.connection.ctx.Err() == nil
-}
-
-// end records and returns the error of all later calls.
-func (t *Txn) end(err error) error {
-	err = t.applyIdleTimeout(err)
-	t.recordFailedAttempt(err)
-	if t.stream != nil {
-		t.stream.removeTxn(t)
-		t.stream = nil
-	}
-	t.cancelOnPreviousNodes()
-	if t.stopRelease != nil {
-		t.stopRelease()
-	}
-	t.releaseCommitReservation()
-	t.err = err
+	_, err := t.runCall(ctx, func() {
+		t.attempt.cancelErr = cause
+		t.attempt.abandon(cause)
+	})
 	return err
 }

@@ -1,9 +1,10 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"time"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 )
 
 const (
@@ -15,20 +16,23 @@ const (
 	reservationTimeout = 250 * time.Millisecond
 )
 
-// requestUpload returns the use of an upload window by a call that takes locks and has byteCount bytes of keys and values, or nil.
-// A first call also counts a large reply. If it is small and mayReserve is set, it reserves a commit like the last large one of its class.
-func (t *Txn) requestUpload(byteCount int, deadline time.Time, mayReserve bool) *upload {
-	uploads, class := &t.client.uploads, t.options.Class
-	if t.stream != nil { // A holder must not wait behind new transactions.
-		return t.chargeCommit(byteCount)
+// requestUpload returns the use of an upload window by a call that takes locks, or nil. A first call also counts a large reply.
+// If it is small, it reserves a commit like the last large one of its class. For an AsyncTxn, only a deadline justifies that wait's goroutine.
+func (a *attempt) requestUpload(call *pb.Call) *upload {
+	uploads, class, deadline, byteCount := &a.client.uploads, a.options.Class, a.options.DeadlineHint, countValueBytes(call)
+	for _, key := range call.Keys {
+		byteCount += len(key)
 	}
-	if t.watchdog != nil { // An upload window does not enforce the limit of a lock call.
+	if a.stream != nil { // A holder must not wait behind new transactions.
+		return a.chargeCommit(byteCount)
+	}
+	if a.watchdog != nil { // An upload window does not enforce the limit of a lock call.
 		return nil
 	}
 	if byteCount += uploads.estimateReplyBytes(class, deadline); byteCount >= minPacedCallBytes {
 		return uploads.requestUpload(class, byteCount, deadline)
 	}
-	if commitBytes := uploads.getCommitBytes(class); commitBytes > 0 && mayReserve {
+	if commitBytes := uploads.getCommitBytes(class); commitBytes > 0 && len(call.Steps) == 0 && (a.isBlocking || !deadline.IsZero()) {
 		reservation := uploads.requestUpload(class, commitBytes, deadline)
 		reservation.timeout = reservationTimeout
 		return reservation
@@ -36,62 +40,51 @@ func (t *Txn) requestUpload(byteCount int, deadline time.Time, mayReserve bool) 
 	return nil
 }
 
-// keepReservation returns admitted, unless that is for the commit.
-func (t *Txn) keepReservation(admitted *upload) (forCall *upload) {
-	if admitted.timeout != reservationTimeout {
-		return admitted
+// useUpload takes the admitted result of requestUpload.
+func (a *attempt) useUpload(admitted *upload) {
+	if admitted == nil {
+		return
 	}
-	t.commitReservation = admitted
-	return nil
+	if admitted.startTimeout(); admitted.timeout == reservationTimeout {
+		a.commitReservation = admitted
+	} else {
+		a.upload = admitted
+	}
 }
 
-// paceFirstCall runs runCall once the result of requestUpload is admitted.
-func (t *Txn) paceFirstCall(ctx context.Context, byteCount int, runCall func() error) (err error) {
-	t.options.setDefaultClass()
-	if pending := t.requestUpload(byteCount, t.getDeadline(ctx), true); pending != nil {
-		if !pending.waitForAdmission(ctx, t.getRunDone()) {
-			return cmp.Or(t.getContextError(ctx), error(overloadError{uploadHorizon}))
+// waitForUpload sends the awaited call once pending is admitted.
+func (a *attempt) waitForUpload(pending *upload, routingKey string) {
+	a.startWait(func(ctx context.Context) error {
+		if !pending.waitForAdmission(ctx) {
+			return overloadError{uploadHorizon}
 		}
-		pending = t.keepReservation(pending)
-		defer func() { pending.finishCall(err) }()
-	}
-	return runCall()
-}
-
-func (t *Txn) getDeadline(ctx context.Context) time.Time {
-	deadline := t.options.DeadlineHint
-	if deadline.IsZero() {
-		deadline, _ = ctx.Deadline()
-	}
-	return deadline
-}
-
-// runChargedCommit is runCommit, whose values count against the upload window if they are large.
-func (t *Txn) runChargedCommit(ctx context.Context, rows []heldRow) (err error) {
-	byteCount := 0
-	for index := range rows {
-		if rows[index].isWritten {
-			byteCount += len(rows[index].row.Value)
+		return nil
+	}, func(err error) {
+		if err != nil {
+			a.end(nil, err)
+			return
 		}
-	}
-	charged := t.chargeCommit(byteCount)
-	defer func() { charged.finishCall(err) }()
-	t.releaseCommitReservation()
-	return t.runCommit(ctx, rows)
+		a.useUpload(pending)
+		a.sendLockingCall(a.decodeCall(), routingKey)
+	}, func(err error) {
+		if err == nil {
+			pending.release()
+		}
+	})
 }
 
 // chargeCommit replaces the reservation of a holder with the byteCount bytes of its commit. It returns nil for a small one.
-func (t *Txn) chargeCommit(byteCount int) *upload {
+func (a *attempt) chargeCommit(byteCount int) *upload {
 	if byteCount < minChargedCommitBytes {
 		return nil
 	}
-	defer t.releaseCommitReservation()
-	return t.client.uploads.chargeCommit(t.options.Class, byteCount)
+	defer a.releaseCommitReservation()
+	return a.client.uploads.chargeCommit(a.options.Class, byteCount)
 }
 
-func (t *Txn) releaseCommitReservation() {
-	if t.commitReservation != nil {
-		t.commitReservation.release()
-		t.commitReservation = nil
+func (a *attempt) releaseCommitReservation() {
+	if a.commitReservation != nil {
+		a.commitReservation.release()
+		a.commitReservation = nil
 	}
 }

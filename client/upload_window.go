@@ -180,8 +180,8 @@ func (u *upload) abandonWait() bool {
 	return true
 }
 
-// waitForAdmission returns false if ctx or runDone ends first, or if too little time is left until u.deadline.
-func (u *upload) waitForAdmission(ctx context.Context, runDone <-chan struct{}) bool {
+// waitForAdmission returns false if ctx ends first, or if too little time is left until u.deadline.
+func (u *upload) waitForAdmission(ctx context.Context) bool {
 	if u.admitted != nil {
 		var refusal <-chan time.Time
 		if remaining := time.Until(u.deadline); !u.deadline.IsZero() {
@@ -190,7 +190,6 @@ func (u *upload) waitForAdmission(ctx context.Context, runDone <-chan struct{}) 
 		select {
 		case <-u.admitted:
 		case <-ctx.Done():
-		case <-runDone:
 		case <-refusal:
 		}
 		if u.abandonWait() {

@@ -19,7 +19,7 @@ func startUploads(t *testing.T, windows *uploadWindows, class string) (admitted 
 		if next.abandonWait() {
 			return admitted
 		}
-		require.True(t, next.waitForAdmission(t.Context(), nil))
+		require.True(t, next.waitForAdmission(t.Context()))
 		admitted = append(admitted, next)
 	}
 }
@@ -53,7 +53,7 @@ func TestWaitForAnUploadWindowEnds(t *testing.T) {
 		var windows uploadWindows
 		start, stalled := time.Now(), startUploads(t, &windows, "")
 		waitForAdmission := func(ctx context.Context, deadline time.Time) bool {
-			return windows.requestUpload("", 1, deadline).waitForAdmission(ctx, nil)
+			return windows.requestUpload("", 1, deadline).waitForAdmission(ctx)
 		}
 		canceled, cancel := context.WithCancel(t.Context())
 		cancel()
@@ -110,8 +110,10 @@ func TestLargeCommitsDelayOnlyTheFirstCallsOfTheirClass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, start := new(Client), time.Now()
 		beginTxn := func(class string) time.Duration {
-			txn := &Txn{client: store, options: TxnOptions{Class: class}}
-			require.NoError(t, txn.paceFirstCall(t.Context(), 1, func() error { return nil }))
+			first := &attempt{client: store, options: TxnOptions{Class: class}, isBlocking: true}
+			if pending := first.requestUpload(&newLockRequest([]string{"k"}, Shared).call); pending != nil {
+				require.True(t, pending.waitForAdmission(t.Context()))
+			}
 			return time.Since(start)
 		}
 		first, second := store.uploads.chargeCommit("flood", minUploadBytes), store.uploads.chargeCommit("flood", minUploadBytes)

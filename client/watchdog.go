@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 	"runtime"
 	"sync/atomic"
@@ -23,12 +22,8 @@ const (
 	maxOwnDelay, maxDelayedPings = 50 * time.Millisecond, 20
 )
 
-var (
-	// errNoAnswer is not ErrLockTimeout, because the transaction may be a deadlock victim.
-	errNoAnswer = fmt.Errorf("%w: no node answered within the call's limit", ErrUnavailable)
-	// errWatchdogExpired is the cause of a context. It is never returned, so no context of a caller has it.
-	errWatchdogExpired = errors.New("watchdog expired")
-)
+// errNoAnswer is not ErrLockTimeout, because the transaction may be a deadlock victim.
+var errNoAnswer = fmt.Errorf("%w: no node answered within the call's limit", ErrUnavailable)
 
 // watchdog enforces the limit of a lock call against a silent node. A node that responds enforces
 // the limit itself, and may need longer for keys on many shards. A nil watchdog has no limit.

@@ -41,9 +41,9 @@ func newWritePacer() *writePacer {
 	return &writePacer{limiter: rate.NewLimiter(rate.Every(minFlushInterval), flushBurst), timer: time.NewTimer(0), expedited: wakeup.NewSignal()}
 }
 
-// expediteHolder must follow the queueing of each call of txn.
-func (p *writePacer) expediteHolder(txn *Txn) {
-	if len(txn.contendedKey) > 0 && !p.isBusy.Load() {
+// expediteHolder must follow the queueing of each call of a transaction that holds a contended row.
+func (p *writePacer) expediteHolder() {
+	if !p.isBusy.Load() {
 		p.expedited.Notify()
 	}
 }

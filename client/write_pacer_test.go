@@ -9,18 +9,20 @@ import (
 func TestOnlyCallsOfContendedHoldersBypassPacing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer := newWritePacer()
-		measureWrites := func(txn *Txn, count int) time.Duration {
+		measureWrites := func(isHolder bool, count int) time.Duration {
 			start := time.Now()
 			for range count {
-				pacer.expediteHolder(txn)
+				if isHolder {
+					pacer.expediteHolder()
+				}
 				pacer.waitForToken()
 			}
 			return time.Since(start).Round(time.Microsecond)
 		}
-		if elapsed := measureWrites(&Txn{contendedKey: []byte("hot")}, 10*flushBurst); elapsed != 0 {
+		if elapsed := measureWrites(true, 10*flushBurst); elapsed != 0 {
 			t.Errorf("the writes of a contended holder took %v; expected no delay", elapsed)
 		}
-		if elapsed := measureWrites(&Txn{}, 10); elapsed != 10*minFlushInterval {
+		if elapsed := measureWrites(false, 10); elapsed != 10*minFlushInterval {
 			t.Errorf("10 later writes took %v; expected %v", elapsed, 10*minFlushInterval)
 		}
 	})
@@ -35,7 +37,7 @@ func TestContendedHoldersArePacedOnlyWhileTheConnectionIsBusy(t *testing.T) {
 			pacer.recordWrite(byteCount, streams)
 			start := time.Now()
 			for range 2 * flushBurst {
-				pacer.expediteHolder(&Txn{contendedKey: []byte("hot")})
+				pacer.expediteHolder()
 				pacer.waitForToken()
 			}
 			if isPaced, isBusy := time.Since(start) > 0, byteCount > maxExpeditedBytesPerSecond; isPaced != isBusy {
