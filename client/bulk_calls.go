@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
@@ -49,6 +50,7 @@ func (s *stream) queueCall(call *pb.Call) (isQueued bool) {
 		slot.pinnedInput, slot.isFirstCallPinned = selected, call.Begin && call.Resume == nil
 	}
 	if byteCount > 0 && selected == &s.main {
+		slot.commitTime = time.Since(processStart)
 		slot.mainBytes += byteCount
 		s.mainBytesByClass[slot.attempt.options.Class] += byteCount
 	}
@@ -81,7 +83,7 @@ func (s *stream) unpinAttempt(slot *handleSlot) {
 }
 
 func (s *stream) appendCall(selected *input, call *pb.Call) {
-	if selected.queued == nil {
+	if s.callCount++; selected.queued == nil {
 		selected.queued = wakeup.NewSignal()
 		go func() { s.connection.close(fmt.Errorf("sending bulk calls: %w", s.sendBulkCalls())) }()
 	}

@@ -38,12 +38,12 @@ type connection struct {
 	pages      pageWindow
 	transfers  transferClock
 	heartbeats heartbeatMonitor
+	pacer      *pacer
 
-	// The services, pacer and streams are constant once isReady is set.
+	// The services and streams are constant once isReady is set.
 	service pb.StoreServiceClient
 	pb.SnapshotServiceClient
 	pb.RestoreServiceClient
-	pacer   *writePacer
 	streams []*stream
 	isReady atomic.Bool
 
@@ -73,7 +73,7 @@ func (c *connection) run(tlsConfig *tls.Config) {
 		return
 	}
 	defer func() { _ = channel.Close() }()
-	c.service, c.pacer = pb.NewStoreServiceClient(channel), newWritePacer()
+	c.service = pb.NewStoreServiceClient(channel)
 	c.SnapshotServiceClient, c.RestoreServiceClient = pb.NewSnapshotServiceClient(channel), pb.NewRestoreServiceClient(channel)
 	if err := c.openStreams(); err != nil {
 		c.close(err)
@@ -146,23 +146,16 @@ func (c *connection) addStreams(count int) error {
 func (c *connection) sendRequests() {
 	var messages []rpcbatch.Message
 	for c.queued.Wait(c.ctx) == nil {
-		if c.countOpenTransactions() >= minPacedTransactions {
-			c.pacer.waitForToken()
-			c.queued.Clear()
-		}
-		byteCount := 0
+		var written traffic
 		for _, stream := range c.streams {
-			messages = stream.takeMessages(messages[:0])
-			for _, message := range messages {
-				byteCount += len(message)
-			}
+			messages = stream.takeMessages(messages[:0], &written)
 			c.isSending.Store(true)
 			if rpcbatch.SendMessages(stream.session, messages) != nil {
 				return
 			}
 			c.isSending.Store(false)
 		}
-		c.pacer.recordWrite(byteCount, c.streams)
+		c.pacer.finishWrite(written, c.countOpenTransactions())
 	}
 }
 

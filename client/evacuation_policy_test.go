@@ -39,7 +39,7 @@ func TestEvacuationBackoffEndsWithAFastAnswer(t *testing.T) {
 			require.True(t, connections[0].isEvacuated.Load())
 			for range 6 { // With the longer roundTrip, these pings overlap.
 				time.Sleep(time.Microsecond)
-				for range third.streams[0].takeMessages(nil) {
+				for range third.streams[0].takeMessages(nil, new(traffic)) {
 					time.AfterFunc(roundTrip, third.streams[0].roundTrips.recordAnswer)
 				}
 				time.Sleep(checkInterval)

@@ -1,5 +1,7 @@
 package client
 
+import "time"
+
 const minHandleSlots = 16
 
 // handleTable has the open attempts of a stream. It does not reuse a handle: a node may answer one
@@ -23,6 +25,8 @@ type handleSlot struct {
 	pinnedInput *input
 	// mainBytes is the attempt's share of stream.mainBytesByClass.
 	mainBytes int
+	// commitTime, unless it is 0, is when its commit was queued on the main input. It counts from processStart.
+	commitTime time.Duration
 	// isFirstCallPinned means that the unanswered call begins the transaction.
 	isFirstCallPinned bool
 	isReplyDue        bool

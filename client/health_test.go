@@ -24,6 +24,6 @@ func TestUnsentPingCountsAsSilenceOnlyWhileASendIsBlocked(t *testing.T) {
 	c.isSending.Store(true)
 	require.Equal(t, 4*checkInterval, runChecks())
 	c.isSending.Store(false)
-	require.Len(t, c.streams[0].takeMessages(nil), 1)
+	require.Len(t, c.streams[0].takeMessages(nil, new(traffic)), 1)
 	require.Equal(t, 5*checkInterval, runChecks())
 }

@@ -15,8 +15,6 @@ type roundTripMeter struct {
 	pingTimes  []time.Time
 	longest    time.Duration
 	measuredAt time.Time
-	// latest has the last two samples.
-	latest [2]time.Duration
 	// fastPingTime is when the latest ping was sent whose round trip was below checkInterval.
 	fastPingTime time.Time
 }
@@ -36,7 +34,6 @@ func (m *roundTripMeter) recordAnswer() {
 		return
 	}
 	sample := time.Since(m.pingTimes[0])
-	m.latest = [...]time.Duration{sample, m.latest[0]}
 	if sample > m.longest || time.Since(m.measuredAt) > roundTripRetention {
 		m.longest, m.measuredAt = sample, time.Now()
 	}
@@ -58,11 +55,4 @@ func (m *roundTripMeter) getSilenceTimeout(minTimeout time.Duration) time.Durati
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return max(2*m.longest, minTimeout)
-}
-
-// getCurrentRoundTrip returns the shorter of the last two samples.
-func (m *roundTripMeter) getCurrentRoundTrip() time.Duration {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return min(m.latest[0], m.latest[1])
 }

@@ -15,6 +15,8 @@ const minProgressBytes = 1 << 10
 type observedSocket struct {
 	net.Conn
 	connection *connection
+	// isEmpty means that the last read has taken all that had arrived.
+	isEmpty bool
 }
 
 func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
@@ -27,7 +29,11 @@ func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, 
 }
 
 func (s *observedSocket) Read(buffer []byte) (int, error) {
+	if s.isEmpty {
+		s.connection.pacer.waitForRead()
+	}
 	byteCount, err := s.Conn.Read(buffer)
+	s.isEmpty = byteCount < len(buffer)
 	if s.connection.uncountedBytes.Add(int64(byteCount)) >= minProgressBytes && s.connection.isReady.Load() {
 		s.connection.uncountedBytes.Store(0)
 		s.connection.recordResponse()

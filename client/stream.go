@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"math"
@@ -41,6 +42,9 @@ type stream struct {
 	handles             handleTable
 	mainBytesByClass    map[string]int
 	hasFailed           bool
+	// callCount counts the calls since the last takeMessages.
+	callCount     int
+	commitLatency medianEstimate
 
 	// The receiver owns these. They have the replies of one message.
 	elements [][]byte
@@ -130,14 +134,19 @@ func (s *stream) sendCall(call *pb.Call) (isAccepted bool) {
 	return !s.hasFailed && s.submitCall(call)
 }
 
-// takeMessages appends what is due to be sent to destination.
-func (s *stream) takeMessages(destination []rpcbatch.Message) []rpcbatch.Message {
+// takeMessages appends what is due to be sent to destination, and adds it to written.
+func (s *stream) takeMessages(destination []rpcbatch.Message, written *traffic) []rpcbatch.Message {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isPingDue.CompareAndSwap(true, false) {
 		s.roundTrips.recordPing()
 		ping, _ := (&pb.SessionRequest{Backlogs: s.credits.ListBacklogs()}).MarshalVT() // It has no field that can fail.
 		destination = append(destination, ping)
+	}
+	written.callCount, s.callCount = written.callCount+s.callCount, 0
+	written.byteCount += s.main.queue.GetByteCount()
+	if latency := time.Duration(s.commitLatency); latency > 0 {
+		written.commitLatency = min(cmp.Or(written.commitLatency, latency), latency)
 	}
 	return s.main.queue.TakeMessages(destination)
 }
@@ -198,7 +207,9 @@ func (s *stream) acceptReply(encoded []byte) (reply acceptedReply, isDue bool) {
 	if slot == nil || !slot.isReplyDue {
 		return acceptedReply{}, false
 	}
-	slot.isReplyDue = false
+	if slot.isReplyDue = false; slot.commitTime != 0 {
+		s.commitLatency.addSample(time.Since(processStart) - slot.commitTime)
+	}
 	return acceptedReply{queuedReply{streamHandle{s, slot.handle}, slot.attempt, encoded}, slot.executor}, true
 }
 

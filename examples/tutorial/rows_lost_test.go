@@ -22,7 +22,7 @@ func (rowlessNode) Session(stream pb.StoreService_SessionServer) error {
 		if err != nil {
 			return err
 		}
-		response := &pb.SessionResponse{Placement: &pb.Placement{LoopCount: 1, ShardCount: 1, ReservedIds: &pb.ReservedIDs{Coordinator: 1, FirstSequence: 1, Count: 100}}}
+		response := &pb.SessionResponse{Placement: &pb.Placement{ResumesSteps: true, LoopCount: 1, ShardCount: 1, ReservedIds: &pb.ReservedIDs{Coordinator: 1, FirstSequence: 1, Count: 100}}}
 		for _, call := range request.Calls {
 			response.Replies = append(response.Replies, &pb.Reply{Handle: call.Handle, Outcome: pb.Outcome_OUTCOME_COMMITTED})
 		}

@@ -58,6 +58,8 @@ type Options struct {
 	// AllowFaultOutcomes accepts transactions whose last attempt ends as UNAVAILABLE,
 	// LOCK_LOST, OVERLOADED or OUTCOME_UNKNOWN.
 	AllowFaultOutcomes bool
+	// LimitsProcessors lowers GOMAXPROCS during the load to what that needs. The process must have no other work.
+	LimitsProcessors bool
 	// SkipFinalRead saves the final read's time and about 60 bytes per written row. It is off
 	// because a lost commit then goes unnoticed. Turn it on to populate a large table; see
 	// journal/load-generator.md.
@@ -182,8 +184,10 @@ func (r *runner) execute(ctx context.Context, source trace.Source, header histor
 	startCPU := readProcessCPU()
 	stopMonitor := r.startMonitor(ctx, servers)
 	stopSnapshots := r.startSnapshots(ctx)
+	stopLimiter := r.startProcessorLimiter(ctx)
 	err = r.dispatchAll(ctx, source)
 	r.drainTransactions()
+	stopLimiter()
 	summary.Timeline = stopMonitor()
 	summary.ScheduledSeconds = r.lastStart.Seconds()
 	if r.closedLoop != nil {

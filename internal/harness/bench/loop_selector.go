@@ -28,15 +28,18 @@ func newLoopSelector(loops []*eventLoop) *loopSelector {
 // selectLoop takes the scheduled time of an arrival.
 func (s *loopSelector) selectLoop(start time.Duration) *eventLoop {
 	if start-s.sampleTime >= utilizationInterval {
-		var busyTime time.Duration
-		for _, loop := range s.loops {
-			busyTime += time.Duration(loop.busyTime.Load())
-		}
 		s.sampleTime = start
-		s.addSample(s.loops[0].clock.getElapsed(), busyTime)
+		s.addSample(s.loops[0].clock.getElapsed(), sumBusyTime(s.loops))
 	}
 	s.arrivalCount++
 	return s.loops[s.arrivalCount/loopRunLength%s.activeCount]
+}
+
+func sumBusyTime(loops []*eventLoop) (busyTime time.Duration) {
+	for _, loop := range loops {
+		busyTime += time.Duration(loop.busyTime.Load())
+	}
+	return busyTime
 }
 
 // addSample adds the needed loops at once, and removes one at a time.

@@ -77,6 +77,10 @@ func connectCluster(ctx context.Context, cluster *config.Cluster, options *Optio
 
 func (t clusterTarget) newTxnFactory(post func(func())) (txnFactory, error) {
 	pipeline, err := t.client.NewPipeline(post)
+	if err != nil {
+		return nil, err
+	}
+	pipeline.BorrowValues()
 	return func(handler client.ResultHandler) targetTxn {
 		txn := clusterTxn{pipeline.NewTxn(handler)}
 		if !t.options.Idempotent {
@@ -85,7 +89,7 @@ func (t clusterTarget) newTxnFactory(post func(func())) (txnFactory, error) {
 		return &idempotentTxn{
 			clusterTxn: txn, runContext: t.runContext, store: t.client, post: post, handler: handler, duplicateShare: t.options.DuplicateShare,
 		}
-	}, err
+	}, nil
 }
 
 func (clusterTarget) addToSummary(summary *Summary) { summary.Target = "edgechase" }

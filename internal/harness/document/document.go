@@ -17,8 +17,9 @@ import (
 const (
 	prefix = `{"n":`
 	// fieldBytes is the length of a field's random text. With 6 bits per character, it sets the compression ratio.
-	fieldBytes = 24
-	wordBytes  = 8
+	fieldBytes         = 3 * wordBytes
+	wordBytes          = 8
+	maxFieldStartBytes = 32
 	// lastFieldStart begins the field that fills the remaining bytes.
 	lastFieldStart, suffix = `,"z":"`, `"}`
 )
@@ -29,10 +30,21 @@ var fieldStarts = [...]string{
 	`,"customs_entry":"`, `,"bill_of_lading":"`, `,"contract":"`, `,"invoice":"`, `,"instructions":"`,
 }
 
+// paddedFieldStarts has fieldStarts in arrays, whose copies need no call.
+var paddedFieldStarts = func() (padded [len(fieldStarts)]struct {
+	text      [maxFieldStartBytes]byte
+	byteCount int
+}) {
+	for index, start := range fieldStarts {
+		padded[index].byteCount = copy(padded[index].text[:], start)
+	}
+	return padded
+}()
+
 // Append appends a document of sizeBytes, or the bare decimal balance if that size is too small for one.
 func Append(buffer []byte, key string, balance int64, sizeBytes int) []byte {
 	start, end := len(buffer), len(buffer)+sizeBytes
-	buffer = strconv.AppendInt(append(slices.Grow(buffer, sizeBytes+wordBytes), prefix...), balance, 10)
+	buffer = strconv.AppendInt(append(slices.Grow(buffer, sizeBytes+maxFieldStartBytes), prefix...), balance, 10)
 	if len(buffer) >= end {
 		return strconv.AppendInt(buffer[:start], balance, 10)
 	}
@@ -42,27 +54,35 @@ func Append(buffer []byte, key string, balance int64, sizeBytes int) []byte {
 	}
 	var random rand.PCG
 	random.Seed(xxhash.Sum64String(key)+uint64(sizeBytes), uint64(balance))
+	length := len(buffer)
+	buffer = buffer[:end+maxFieldStartBytes]
 	for index := 0; ; index++ {
-		fieldStart := fieldStarts[index%len(fieldStarts)]
-		if len(buffer)+len(fieldStart)+fieldBytes >= fieldsEnd {
+		field := &paddedFieldStarts[index%len(fieldStarts)]
+		textStart := length + field.byteCount
+		if textStart+fieldBytes >= fieldsEnd {
 			break
 		}
-		buffer = append(appendRandomText(append(buffer, fieldStart...), &random, fieldBytes), '"')
+		*(*[maxFieldStartBytes]byte)(buffer[length:]) = field.text
+		text := (*[fieldBytes + 1]byte)(buffer[textStart:])
+		binary.LittleEndian.PutUint64(text[:], convertToText(random.Uint64()))
+		binary.LittleEndian.PutUint64(text[wordBytes:], convertToText(random.Uint64()))
+		binary.LittleEndian.PutUint64(text[2*wordBytes:], convertToText(random.Uint64()))
+		text[fieldBytes], length = '"', textStart+len(text)
 	}
-	return append(appendRandomText(append(buffer, lastFieldStart...), &random, fieldsEnd-len(buffer)), suffix...)
+	textEnd := end - len(suffix)
+	for buffer = append(buffer[:length], lastFieldStart...); len(buffer) < textEnd; {
+		buffer = binary.LittleEndian.AppendUint64(buffer, convertToText(random.Uint64()))
+	}
+	return append(buffer[:textEnd], suffix...)
 }
 
-// appendRandomText appends characters of [./0-9A-Za-z], which it computes eight at a time.
-func appendRandomText(buffer []byte, random *rand.PCG, byteCount int) []byte {
+// convertToText returns eight characters of [./0-9A-Za-z].
+func convertToText(randomBits uint64) uint64 {
 	const lanes, firstUpperIndex, firstLowerIndex = 0x0101010101010101, 12, 38
-	end := len(buffer) + byteCount
-	for len(buffer) < end {
-		indexes := random.Uint64() & (63 * lanes)
-		isLetter := (indexes + (128-firstUpperIndex)*lanes) >> 7 & lanes
-		isLower := (indexes + (128-firstLowerIndex)*lanes) >> 7 & lanes
-		buffer = binary.LittleEndian.AppendUint64(buffer, indexes+'.'*lanes+isLetter*('A'-'9'-1)+isLower*('a'-'Z'-1))
-	}
-	return buffer[:end]
+	indexes := randomBits & (63 * lanes)
+	isLetter := (indexes + (128-firstUpperIndex)*lanes) >> 7 & lanes
+	isLower := (indexes + (128-firstLowerIndex)*lanes) >> 7 & lanes
+	return indexes + '.'*lanes + isLetter*('A'-'9'-1) + isLower*('a'-'Z'-1)
 }
 
 // Decoder reduces documents to their balances. The zero value is ready. It is not safe for concurrent use.

@@ -75,6 +75,7 @@ func (f *benchFlags) run(command *cobra.Command) error {
 		return usageError{err}
 	}
 	node.TuneGeneratorRuntime()
+	f.load.options.LimitsProcessors = cluster != nil
 	summary, err := f.load.run(command, cluster)
 	if err != nil {
 		return err
