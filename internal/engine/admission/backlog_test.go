@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -26,7 +27,7 @@ func TestBacklogAboveTheMemoryLimitRefusesOnlyItsOwnClass(t *testing.T) {
 	s := newTestServer()
 	s.stallClass("booking")
 	request := Request{ClassName: "booking", ByteCount: 64 << 10}
-	for s.backlogBytes < 2*maxBacklogBytes {
+	for s.backlogBytes < 2*memorybudget.DelayedCalls.GetBytes() {
 		txn := &testTxn{class: request.ClassName, activity: ActivityClusterWait}
 		txn.ticket.Open(txn, s.SelectLimiter(request.ClassName, nil), request)
 		txn.ticket.Delay(model.Timestamp(s.now))

@@ -3,6 +3,7 @@ package admission
 import (
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/codel"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -13,9 +14,7 @@ import (
 const MaxHolderCount = 40_000
 
 const (
-	// maxBacklogBytes bounds the memory of one loop's delayed transactions. A limiter may use
-	// as much as remains free, which is half if it is alone, so that others always find space.
-	maxBacklogBytes = 128 << 20
+	// A limiter may use as much of memorybudget.DelayedCalls as remains free, which is half if it is alone, so that others always find space.
 	// minBacklogBytes is available to each limiter even if nothing remains free.
 	minBacklogBytes = 256 << 10
 	// A delayed transaction takes this memory besides its keys and values.
@@ -109,7 +108,7 @@ func (l *Limiter[T]) GetClassName() string { return l.class.name }
 
 // ShouldRefuse reports whether request must end as OVERLOADED. The loop can open freeTxnCount more transactions.
 func (l *Limiter[T]) ShouldRefuse(request Request, freeTxnCount int) bool {
-	if l.IsAtHolderLimit() || l.backlogBytes > max(maxBacklogBytes-l.controller.backlogBytes, minBacklogBytes) || l.backlogCount > freeTxnCount {
+	if l.IsAtHolderLimit() || l.backlogBytes > max(memorybudget.DelayedCalls.GetBytes()-l.controller.backlogBytes, minBacklogBytes) || l.backlogCount > freeTxnCount {
 		return true
 	}
 	return !request.IsMoved && l.IsCongested() && !l.canAdmitArrival() && (request.NoWait || l.missesDeadline(request.Deadline, l.EstimateDelay()))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -122,7 +123,7 @@ func TestOverloadKeepsGoodputAndDelaysOnlyTheLargestClass(t *testing.T) {
 		for _, latency := range s.latencies["bystander"] {
 			require.Less(t, latency, 250*time.Millisecond)
 		}
-		require.LessOrEqual(t, s.backlogBytes, maxBacklogBytes)
+		require.LessOrEqual(t, s.backlogBytes, memorybudget.DelayedCalls.GetBytes())
 		require.Equal(t, "flood", s.GetStats().DelayedClasses[0].Name)
 	}
 }

@@ -1,15 +1,13 @@
 package coordinator
 
-const (
-	// maxCommitBacklogBytes bounds the values of a loop's unfinished commits, for bulk inputs and for the others. Admission cannot: a client
-	// may open any number of slow transactions, each of which holds locks, and then commit them all at once.
-	maxCommitBacklogBytes = 32 << 20
-	// A session with under minBlockedSessionBytes of them is never blocked, so small commits continue beside a flood.
-	minBlockedSessionBytes = 64 << 10
-)
+import "github.com/edgechase/edgechase/internal/base/memorybudget"
+
+// A session with under minBlockedSessionBytes of unfinished commits is never blocked, so small commits continue beside a flood.
+const minBlockedSessionBytes = 64 << 10
 
 // commitBacklog is one Input's share of the unfinished commits. A commit waits for no call of any
-// client, so blocking the session's input cannot keep it from finishing.
+// client, so blocking the session's input cannot keep it from finishing. Admission cannot bound them: a client
+// may open any number of slow transactions, each of which holds locks, and then commit them all at once.
 type commitBacklog struct {
 	byteCount int
 	// loopByteCount is the sum of byteCount over the loop's inputs of the same kind, closed ones included.
@@ -18,7 +16,7 @@ type commitBacklog struct {
 }
 
 func (b *commitBacklog) isFull() bool {
-	return *b.loopByteCount > maxCommitBacklogBytes && b.byteCount >= minBlockedSessionBytes
+	return *b.loopByteCount > memorybudget.CommitValues.GetBytes() && b.byteCount >= minBlockedSessionBytes
 }
 
 func (b *commitBacklog) addCommit(writeBytes int) {

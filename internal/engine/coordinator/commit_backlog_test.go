@@ -6,12 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 func TestBacklogOfCommitsBlocksOnlyItsSessionsUntilItShrinks(t *testing.T) {
 	c := newTestCoordinator()
-	txns := startLargeCommits(c, maxCommitBacklogBytes/model.MaxValueBytes-1)
+	txns := startLargeCommits(c, memorybudget.CommitValues.GetBytes()/model.MaxValueBytes-1)
 	require.False(t, txns[0].client.session.IsBlocked())
 	txns = append(txns, startLargeCommits(c, 2)...)
 	flooding, notifiedCount := txns[len(txns)-1].client.session, 0
@@ -31,7 +32,7 @@ func TestBacklogOfCommitsBlocksOnlyItsSessionsUntilItShrinks(t *testing.T) {
 func TestBacklogOfBulkCommitsBlocksOnlyTheBulkInput(t *testing.T) {
 	c := newTestCoordinator()
 	var txn *transaction
-	for range maxCommitBacklogBytes/model.MaxValueBytes + 1 {
+	for range memorybudget.CommitValues.GetBytes()/model.MaxValueBytes + 1 {
 		txn = beginTestTxn(c, makeBeginCall("{0}a"))
 		grantRequest(c, txn)
 		writes := []*pb.Write{{Key: []byte("{0}a"), Value: make([]byte, model.MaxValueBytes)}}

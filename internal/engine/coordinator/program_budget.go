@@ -1,8 +1,9 @@
 package coordinator
 
+import "github.com/edgechase/edgechase/internal/base/memorybudget"
+
 const (
-	// maxProgramBytes of a loop's pending calls stop the classes that have over maxExemptClassBytes of them from beginning transactions.
-	maxProgramBytes     = 256 << 20
+	// Above memorybudget.PendingCalls, the classes that have over maxExemptClassBytes of them begin no transactions.
 	maxExemptClassBytes = 1 << 20
 	// Limits.MaxOpenTransactions bounds the programs of up to maxUnchargedProgramBytes.
 	maxUnchargedProgramBytes = 4 << 10
@@ -39,7 +40,7 @@ func (b *programBudget) tryCharge(byteCount int, className string) (programCharg
 	if byteCount <= maxUnchargedProgramBytes {
 		return programCharge{}, true
 	}
-	if b.shouldRefuse(className) || b.totalBytes > 2*maxProgramBytes {
+	if b.shouldRefuse(className) || b.totalBytes > 2*memorybudget.PendingCalls.GetBytes() {
 		return programCharge{}, false
 	}
 	if b.bytesByClass == nil {
@@ -73,5 +74,5 @@ func (b *programBudget) removeCharge(charge programCharge) {
 }
 
 func (b *programBudget) shouldRefuse(className string) bool {
-	return b.totalBytes > maxProgramBytes && b.bytesByClass[className] > maxExemptClassBytes
+	return b.totalBytes > memorybudget.PendingCalls.GetBytes() && b.bytesByClass[className] > maxExemptClassBytes
 }

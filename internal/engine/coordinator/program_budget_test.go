@@ -7,12 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 )
 
-// excessCallCount calls of sendLargeSteps exceed maxProgramBytes.
-const excessCallCount = maxProgramBytes/model.MaxValueBytes + 8
+// excessCallCount calls of sendLargeSteps exceed memorybudget.PendingCalls.
+var excessCallCount = memorybudget.PendingCalls.GetBytes()/model.MaxValueBytes + 8
 
 // spillDisk keeps the operations of its files pending until completeOperations.
 type spillDisk struct {
@@ -79,7 +80,7 @@ func TestClassWithExcessPendingStepsBeginsNoTransaction(t *testing.T) {
 		}
 	}
 	require.Equal(t, pb.Outcome_OUTCOME_OVERLOADED, flood.lastReply.GetOutcome())
-	require.InDelta(t, maxProgramBytes/model.MaxValueBytes, c.GetOpenCount(), 2)
+	require.InDelta(t, memorybudget.PendingCalls.GetBytes()/model.MaxValueBytes, c.GetOpenCount(), 2)
 	require.NotNil(t, bystander.beginHolder())
 	sendLargeSteps(holder)
 	require.True(t, holder.mayBeQueued())
@@ -100,14 +101,14 @@ func TestPendingStepsOfEarlierHoldersAreBounded(t *testing.T) {
 	for txn := range c.txns.listTxns {
 		sendLargeSteps(txn)
 	}
-	require.LessOrEqual(t, c.txns.programBudget.totalBytes, maxProgramBytes+2*model.MaxValueBytes)
+	require.LessOrEqual(t, c.txns.programBudget.totalBytes, memorybudget.PendingCalls.GetBytes()+2*model.MaxValueBytes)
 	require.Equal(t, excessCallCount, c.GetOpenCount())
 	residentBytes := 0
 	for txn := range c.txns.listTxns {
 		require.True(t, txn.mayBeQueued())
 		residentBytes += cap(txn.pipeline.program.encoded)
 	}
-	require.LessOrEqual(t, residentBytes, maxProgramBytes+4*model.MaxValueBytes)
+	require.LessOrEqual(t, residentBytes, memorybudget.PendingCalls.GetBytes()+4*model.MaxValueBytes)
 	require.Greater(t, c.commitBacklogBytes, len(disk.files)*model.MaxValueBytes)
 	disk.completeOperations(nil)
 	require.Zero(t, c.commitBacklogBytes)
@@ -119,7 +120,7 @@ func beginSpilledCalls(c *Coordinator, count int) (txns []*transaction) {
 	for range count {
 		txns = append(txns, flood.beginHolder())
 	}
-	c.txns.programBudget = programBudget{totalBytes: 2*maxProgramBytes + 1}
+	c.txns.programBudget = programBudget{totalBytes: 2*memorybudget.PendingCalls.GetBytes() + 1}
 	for _, txn := range txns {
 		sendLargeSteps(txn)
 	}

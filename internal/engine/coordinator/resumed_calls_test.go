@@ -6,12 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 func TestCallsThatWaitForTheirClaimsAreBounded(t *testing.T) {
-	const maxCallCount = (maxProgramBytes+maxCommitBacklogBytes)/model.MaxValueBytes + 1
+	maxCallCount := (memorybudget.PendingCalls.GetBytes()+memorybudget.CommitValues.GetBytes())/model.MaxValueBytes + 1
 	c, value := newTestCoordinator(), make([]byte, model.MaxValueBytes)
 	session := c.OpenSession(func(*pb.Reply) {})
 	var txns []*transaction
@@ -25,7 +26,7 @@ func TestCallsThatWaitForTheirClaimsAreBounded(t *testing.T) {
 		require.True(t, txns[len(txns)-1].lifecycle.isResuming())
 	}
 	require.True(t, session.IsBlocked())
-	require.Greater(t, len(txns), maxProgramBytes/model.MaxValueBytes)
+	require.Greater(t, len(txns), memorybudget.PendingCalls.GetBytes()/model.MaxValueBytes)
 
 	isNotified := false
 	session.NotifyWhenUnblocked(func() { isNotified = true })

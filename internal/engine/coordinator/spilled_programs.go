@@ -3,6 +3,7 @@ package coordinator
 import (
 	"fmt"
 
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 )
@@ -76,5 +77,5 @@ func (d *lockDriver) loadProgram(read deferredRead) {
 
 func makeSpillEnding(cause error) ending {
 	return ending{outcome: model.OutcomeUnavailable, detail: fmt.Sprintf(
-		"pending calls exceed %d bytes of memory, and the node cannot keep this one on its disk: %v", maxProgramBytes, cause)}
+		"pending calls exceed %d bytes of memory, and the node cannot keep this one on its disk: %v", memorybudget.PendingCalls.GetBytes(), cause)}
 }

@@ -3,14 +3,14 @@ package coordinator
 import (
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/timers"
 )
 
 const (
-	// maxWaitingValueBytes of stored values on a loop make each call that must wait for further keys discard its own.
-	maxWaitingValueBytes = 64 << 20
-	// maxCommittingValueBytes do the same to a pipelined call that has all its keys, and would keep its values until it has committed.
-	maxCommittingValueBytes = 2 * maxWaitingValueBytes
+	// Above memorybudget.ReadValues, each call that must wait for further keys discards its values. Above committingValueFactor
+	// times that, so does a pipelined call that has all its keys, and would keep its values until it has committed.
+	committingValueFactor = 2
 	// repetitionWindowBytes of repeated reads in progress stop a loop from starting another.
 	repetitionWindowBytes = 16 << 20
 	// repetitionDelay keeps the end of one call from starting others within it.
@@ -46,7 +46,7 @@ func (b *valueBudget) shouldDiscard(call *lockCall, limitBytes int) bool {
 
 // limitStoredValues must precede each wait of call for a shard.
 func (b *valueBudget) limitStoredValues(call *lockCall) {
-	if b.chargeStoredValues(call); b.shouldDiscard(call, maxWaitingValueBytes) {
+	if b.chargeStoredValues(call); b.shouldDiscard(call, memorybudget.ReadValues.GetBytes()) {
 		call.discardValues()
 		b.chargeStoredValues(call)
 	}
@@ -67,7 +67,7 @@ func (d *lockDriver) deferValues(txn *transaction) (isDeferred bool) {
 	switch isBeforePrepare := int(l.targetCount) < len(l.keys); {
 	case txn.client.isSuspended:
 		return false
-	case isBeforePrepare && (l.hasDiscardedValues || budget.shouldDiscard(l, maxWaitingValueBytes) || reads.shouldDefer(l)):
+	case isBeforePrepare && (l.hasDiscardedValues || budget.shouldDiscard(l, memorybudget.ReadValues.GetBytes()) || reads.shouldDefer(l)):
 		budget.limitStoredValues(l)
 		d.pipelines.lockRemainingKeys(txn) // It prepares after its last lock, because it cannot read prepared rows again.
 	case isBeforePrepare:
@@ -76,7 +76,7 @@ func (d *lockDriver) deferValues(txn *transaction) (isDeferred bool) {
 	case reads.shouldDefer(l):
 		reads.queued = append(reads.queued, d.deferCall(txn))
 	case l.hasDiscardedValues || l.largeKeys.needsLoad() || txn.pipeline.program.needsLoad() ||
-		txn.pipeline.isPending() && budget.shouldDiscard(l, maxCommittingValueBytes):
+		txn.pipeline.isPending() && budget.shouldDiscard(l, committingValueFactor*memorybudget.ReadValues.GetBytes()):
 		budget.queued = append(budget.queued, d.deferCall(txn))
 	default:
 		return false

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -114,7 +115,7 @@ func TestWaitingCallsStoreBoundedValues(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			readers := startReaders(t, readerCount, test.makeCall)
 			for range 10 * readerCount {
-				require.LessOrEqual(t, readers.countStoredBytes(), maxWaitingValueBytes+repetitionWindowBytes+model.MaxValueBytes)
+				require.LessOrEqual(t, readers.countStoredBytes(), memorybudget.ReadValues.GetBytes()+repetitionWindowBytes+model.MaxValueBytes)
 				readers.answerRequests()
 			}
 			for handle := range uint64(readerCount) {

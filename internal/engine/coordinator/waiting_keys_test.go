@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -18,7 +19,7 @@ func TestKeysOfWaitingCallsAreBounded(t *testing.T) {
 		keys[index] = fmt.Appendf(nil, "{0}%0*d", model.MaxKeyBytes-3, index)
 	}
 	flood, keyBytes := newAdmissionClient(c, "flood"), 0
-	for range maxProgramBytes/(keyCount*model.MaxKeyBytes) + 8 {
+	for range memorybudget.PendingCalls.GetBytes()/(keyCount*model.MaxKeyBytes) + 8 {
 		require.NotNil(t, flood.beginHolder())
 	}
 	for txn := range c.txns.listTxns {
@@ -26,7 +27,7 @@ func TestKeysOfWaitingCallsAreBounded(t *testing.T) {
 		require.True(t, txn.mayBeQueued())
 		keyBytes += len(txn.call.keyBytes)
 	}
-	require.LessOrEqual(t, keyBytes, maxProgramBytes+model.MaxMessageBytes)
+	require.LessOrEqual(t, keyBytes, memorybudget.PendingCalls.GetBytes()+model.MaxMessageBytes)
 	require.Nil(t, flood.beginHolder())
 	for txn := range c.txns.listTxns {
 		c.txns.fail(txn, ending{outcome: model.OutcomeCanceled})
@@ -40,7 +41,7 @@ func TestKeysOfWaitingCallsAreBounded(t *testing.T) {
 // beginSpilledKeys returns a holder whose call for keyCount keys of shard 0, and then one of shard 1, exceeds the budget.
 func beginSpilledKeys(c *Coordinator, operation pb.Operation, keyCount int) *transaction {
 	txn, call := newAdmissionClient(c, "flood").beginHolder(), &pb.Call{Operation: operation}
-	c.txns.programBudget = programBudget{totalBytes: 2*maxProgramBytes + 1}
+	c.txns.programBudget = programBudget{totalBytes: 2*memorybudget.PendingCalls.GetBytes() + 1}
 	for index := range keyCount + 1 {
 		key := fmt.Appendf(nil, "{%d}%0*d", index/keyCount, model.MaxKeyBytes-3, index)
 		if operation == pb.Operation_OPERATION_COMMIT_STEPS {

@@ -4,15 +4,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 )
 
 const (
-	// congestionBytes of unread replies on the node make each session with a backlog stop producing more.
-	congestionBytes = 128 << 20
-	// maxUnreadBytes on the node cause evictions. Given congestionBytes, that takes many sessions or very many small replies.
-	maxUnreadBytes = 512 << 20
-	// maxAbandonedBytes is the part of maxUnreadBytes that gRPC may retain for sessions that have ended.
-	maxAbandonedBytes = maxUnreadBytes / 4
+	// Above 1/congestionDivisor of memorybudget.UnreadReplies, each session with a backlog stops producing more.
+	// Reaching the whole budget, which causes evictions, then takes many sessions or very many small replies.
+	congestionDivisor = 4
+	// gRPC may retain 1/abandonedDivisor of the budget for sessions that have ended.
+	abandonedDivisor = 4
 	// chargeUnitBytes is the granularity of charges. A session with less never touches the shared counter.
 	chargeUnitBytes = 64 << 10
 )
@@ -34,16 +35,18 @@ type usage struct {
 	isAbandoned  bool
 }
 
-func (b *replyBudget) isCongested() bool { return b.chargedBytes.Load() > congestionBytes }
+func (b *replyBudget) isCongested() bool {
+	return b.chargedBytes.Load() > int64(memorybudget.UnreadReplies.GetBytes()/congestionDivisor)
+}
 
-// enforceLimit evicts outboxes until the node is within maxUnreadBytes. The caller holds no outbox's mutex.
+// enforceLimit evicts outboxes until the node is within memorybudget.UnreadReplies. The caller holds no outbox's mutex.
 func (b *replyBudget) enforceLimit() {
-	if b.chargedBytes.Load() <= maxUnreadBytes {
+	if b.chargedBytes.Load() <= int64(memorybudget.UnreadReplies.GetBytes()) {
 		return
 	}
 	b.evictionMutex.Lock()
 	defer b.evictionMutex.Unlock()
-	for b.chargedBytes.Load() > maxUnreadBytes {
+	for b.chargedBytes.Load() > int64(memorybudget.UnreadReplies.GetBytes()) {
 		if victim := selectVictim(b.listCandidates()); victim != nil {
 			victim.evict()
 		}
@@ -60,7 +63,7 @@ func (b *replyBudget) listCandidates() []usage {
 			running = append(running, current)
 		}
 	}
-	if sumBytes(abandoned) > maxAbandonedBytes {
+	if sumBytes(abandoned) > memorybudget.UnreadReplies.GetBytes()/abandonedDivisor {
 		return abandoned
 	}
 	return running

@@ -47,7 +47,7 @@ type watchedConnection struct {
 
 func newWatchedConnection(socket net.Conn) *watchedConnection {
 	connection := &watchedConnection{
-		Conn: socket, readCredits: semaphore.NewWeighted(connectionReadBytes), requestCredits: semaphore.NewWeighted(connectionRequestBytes),
+		Conn: socket, readCredits: semaphore.NewWeighted(getConnectionReadBytes()), requestCredits: semaphore.NewWeighted(getConnectionRequestBytes()),
 		promptRefusals: rate.NewLimiter(promptRefusalsPerSecond, maxStreamsPerConnection), uploadBudget: newUploadBudget(connectionShareDivisor),
 	}
 	connection.lifetime, connection.cancel = context.WithCancel(context.Background())

@@ -21,8 +21,8 @@ const (
 	stallTimeout = 2 * time.Second
 )
 
-var errSlowReader = status.Errorf(codes.ResourceExhausted,
-	"the node has more than %d bytes of unread replies, and this session has not read for the longest", maxUnreadBytes)
+var errSlowReader = status.Error(codes.ResourceExhausted,
+	"the node's unread replies exceed their share of its memory, and this session has not read for the longest")
 
 // outbox passes encoded responses from the loop, which never blocks on it, to the sender.
 // It charges them to the node's budget until gRPC has written them.

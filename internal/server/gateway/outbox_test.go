@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 )
 
 // retainingSender holds large messages as gRPC does for a client that does not read.
@@ -55,10 +56,10 @@ func TestOutboxBlocksCallsUntilRepliesAreWritten(t *testing.T) {
 func TestBudgetEvictsLongestStalledLargeSession(t *testing.T) {
 	var budget replyBudget
 	_, small := openOutbox(t, &budget, chargeUnitBytes)
-	reader, reading := openOutbox(t, &budget, maxUnreadBytes/2)
-	stalledOutbox, stalled := openOutbox(t, &budget, maxUnreadBytes/4)
+	reader, reading := openOutbox(t, &budget, memorybudget.UnreadReplies.GetBytes()/2)
+	stalledOutbox, stalled := openOutbox(t, &budget, memorybudget.UnreadReplies.GetBytes()/4)
 	reader.applyChange(func() { reader.sendingBytes -= chargeUnitBytes })
-	_, latest := openOutbox(t, &budget, maxUnreadBytes/3)
+	_, latest := openOutbox(t, &budget, memorybudget.UnreadReplies.GetBytes()/3)
 
 	require.ErrorIs(t, context.Cause(stalled), errSlowReader)
 	for _, survivor := range []context.Context{small, reading, latest, stalledOutbox.connection.lifetime} {
@@ -69,16 +70,16 @@ func TestBudgetEvictsLongestStalledLargeSession(t *testing.T) {
 func TestBudgetClosesConnectionThatRetainsRepliesOfEndedSessions(t *testing.T) {
 	var budget replyBudget
 	ended, _ := openOutbox(t, &budget, 0)
-	ended.applyChange(func() { ended.transportBytes = 2 * maxAbandonedBytes })
+	ended.applyChange(func() { ended.transportBytes = 2 * memorybudget.UnreadReplies.GetBytes() / abandonedDivisor })
 	ended.abandon()
-	_, running := openOutbox(t, &budget, maxUnreadBytes)
+	_, running := openOutbox(t, &budget, memorybudget.UnreadReplies.GetBytes())
 	require.NoError(t, running.Err())
 	require.Error(t, ended.connection.lifetime.Err())
 }
 
 func TestRequestsOfStalledSessionAreCharged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		replies, ctx := openOutbox(t, new(replyBudget), maxUnreadBytes)
+		replies, ctx := openOutbox(t, new(replyBudget), memorybudget.UnreadReplies.GetBytes())
 		require.Error(t, replies.waitForSpace(ctx, func() {}))
 		require.ErrorIs(t, context.Cause(ctx), errSlowReader)
 	})

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -71,7 +72,7 @@ func (s *stalledServer) discardUrgentCallbacks() {
 }
 
 func TestPartlyReceivedRequestsOfStreamsAreBounded(t *testing.T) {
-	const connectionCount, streamsPerConnection = nodeUploadBytes/model.MaxMessageBytes/2 + 4, 2
+	connectionCount, streamsPerConnection := memorybudget.Requests.GetBytes()/model.MaxMessageBytes/2+4, 2
 	server := startStalledServer(t)
 	server.discardUrgentCallbacks()
 	uploads := newPartialUploads()
@@ -79,24 +80,24 @@ func TestPartlyReceivedRequestsOfStreamsAreBounded(t *testing.T) {
 		uploads.startUploads(t, server.dialHTTP(t), streamsPerConnection)
 	}
 	require.Eventually(t, func() bool {
-		return uploads.sentCount.Load()+server.service.uploadBudget.uploads.waiterCount.Load() == connectionCount*streamsPerConnection
+		return uploads.sentCount.Load()+server.service.uploadBudget.uploads.waiterCount.Load() == int64(connectionCount*streamsPerConnection)
 	}, time.Minute, time.Millisecond)
 	runtime.GC()
 	runtime.GC() // The second one empties gRPC's buffer pools.
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
-	require.Less(t, memory.HeapAlloc, uint64(nodeUploadBytes+2*model.MaxMessageBytes))
+	require.Less(t, memory.HeapAlloc, uint64(memorybudget.Requests.GetBytes()+2*model.MaxMessageBytes))
 	require.Zero(t, uploads.endedCount.Load())
 
 	stream, err := pb.NewStoreServiceClient(server.dialServer(t)).Session(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, stream.Send(&pb.SessionRequest{Calls: []*pb.Call{{Keys: [][]byte{make([]byte, maxBatchRequestBytes/2)}}}}))
-	const callbackCount = connectionCount*streamsPerConnection + 3 // Each session opens; the batch is handled, and returns its credits.
+	callbackCount := connectionCount*streamsPerConnection + 3 // Each session opens; the batch is handled, and returns its credits.
 	require.Eventually(t, func() bool { return len(server.loop.ordinary) == callbackCount }, time.Minute, time.Millisecond)
 }
 
 func TestStalledRequestEndsItsStreamOnlyIfAnotherWaits(t *testing.T) {
-	const shareCount = nodeUploadBytes / connectionShareDivisor / model.MaxMessageBytes
+	shareCount := memorybudget.Requests.GetBytes() / connectionShareDivisor / model.MaxMessageBytes
 	server := startServerWithTimeout(t, 3*time.Second)
 	server.discardUrgentCallbacks()
 	alone, contended, connection := newPartialUploads(), newPartialUploads(), server.dialHTTP(t)

@@ -14,17 +14,16 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-const (
-	// readStageBytes bounds each stage of a node's snapshot reads: pages in flight, results being built, and unsent responses.
-	readStageBytes = 128 << 20
-	// connectionReadBytes is one connection's share of them.
-	connectionReadBytes = readStageBytes / 4
-	// readStallTimeout is how long a connection may read nothing while others wait for its memory.
-	readStallTimeout = time.Second
-)
+// readStallTimeout is how long a connection may read nothing while others wait for its memory.
+const readStallTimeout = time.Second
+
+func getConnectionReadBytes() int64 {
+	return int64(memorybudget.SnapshotReads.GetBytes() / connectionShareDivisor)
+}
 
 // readCredits bounds the memory of a node's snapshot reads. A call takes credits for its largest possible result
 // from its connection and then from results, and each of its shard reads from pages. That order prevents deadlock.
@@ -43,8 +42,9 @@ type readBacklog struct {
 }
 
 func newReadCredits() *readCredits {
+	stageBytes := int64(memorybudget.SnapshotReads.GetBytes())
 	return &readCredits{
-		results: semaphore.NewWeighted(readStageBytes), pages: semaphore.NewWeighted(readStageBytes), unsent: semaphore.NewWeighted(readStageBytes),
+		results: semaphore.NewWeighted(stageBytes), pages: semaphore.NewWeighted(stageBytes), unsent: semaphore.NewWeighted(stageBytes),
 		backlogs: map[*watchedConnection]*readBacklog{},
 	}
 }
@@ -66,7 +66,7 @@ func (c *readCredits) interceptCall(ctx context.Context, request any, _ *grpc.Un
 		if len(request.Keys) > model.MaxTxnLocks { // It must not wait: decoded short keys are far larger than their charge.
 			return nil, status.Errorf(codes.InvalidArgument, "keys has more than %d elements, the limit for one call", model.MaxTxnLocks)
 		}
-		reservedBytes = min(computeMaxPageBytes(len(request.Keys), getReadLimit(request.Keys), 0), connectionReadBytes)
+		reservedBytes = min(computeMaxPageBytes(len(request.Keys), getReadLimit(request.Keys), 0), getConnectionReadBytes())
 	case *pb.ScanRowsRequest:
 		reservedBytes = computeMaxPageBytes(getPageLimit(request.MaxRows), getPageLimit(request.MaxBytes), int(request.MaxPackedBytes))
 	case *pb.RunStepsRequest:

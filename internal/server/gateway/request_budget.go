@@ -15,14 +15,11 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 const (
-	// nodeRequestBytes bounds the requests that a node is receiving, queuing or serving.
-	nodeRequestBytes = 256 << 20
-	// connectionRequestBytes is one connection's share of them.
-	connectionRequestBytes = nodeRequestBytes / 4
 	// A request of up to maxUnchargedBytes costs about as much as its stream, and is never refused.
 	maxUnchargedBytes = 16 << 10
 	// A connection gets promptRefusalsPerSecond refusals at once, after a burst for each of its streams. Others take refusalDelay.
@@ -45,7 +42,11 @@ type requestBudget struct {
 }
 
 func newRequestBudget(server grpc.ServiceRegistrar) *requestBudget {
-	return &requestBudget{server, semaphore.NewWeighted(nodeRequestBytes)}
+	return &requestBudget{server, semaphore.NewWeighted(int64(memorybudget.Requests.GetBytes()))}
+}
+
+func getConnectionRequestBytes() int64 {
+	return int64(memorybudget.Requests.GetBytes() / connectionShareDivisor)
 }
 
 // RegisterService implements grpc.ServiceRegistrar. It charges the unary methods of service to the budget.
@@ -71,7 +72,7 @@ func (b *requestBudget) wrapHandler(handler grpc.MethodHandler) grpc.MethodHandl
 					delayRefusal(ctx, stream, byteCount)
 					return nil, status.Errorf(codes.ResourceExhausted,
 						"a request of %d bytes exceeds the limit for pending requests: %d bytes per connection and %d per node; retry after a backoff",
-						byteCount, connectionRequestBytes, nodeRequestBytes)
+						byteCount, getConnectionRequestBytes(), memorybudget.Requests.GetBytes())
 				}
 				defer credits.Release(byteCount)
 			}

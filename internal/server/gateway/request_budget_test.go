@@ -35,7 +35,7 @@ func TestRefusalsAreDelayedForAClientWithoutBackoff(t *testing.T) {
 		socket, _ := net.Pipe()
 		connection, stream := newWatchedConnection(socket), requestStream{readBytes: make(chan int, 1)}
 		stream.readBytes <- 0
-		require.True(t, connection.requestCredits.TryAcquire(connectionRequestBytes))
+		require.True(t, connection.requestCredits.TryAcquire(getConnectionRequestBytes()))
 		ctx := grpc.NewContextWithServerTransportStream(peer.NewContext(t.Context(), &peer.Peer{Addr: connection.RemoteAddr()}), stream)
 		handler, startTime := newRequestBudget(nil).wrapHandler(nil), time.Now()
 		for range maxStreamsPerConnection + 1 {

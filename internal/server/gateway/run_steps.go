@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/unary"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -127,5 +128,5 @@ func (c *readCredits) chargeStepsResponse(ctx context.Context, response *pb.RunS
 	}
 	return nil, status.Errorf(codes.ResourceExhausted,
 		"a response of %d bytes exceeds the limit for unread responses: %d bytes per connection and %d per node; send the same request again",
-		byteCount, connectionReadBytes, readStageBytes)
+		byteCount, getConnectionReadBytes(), memorybudget.SnapshotReads.GetBytes())
 }

@@ -103,7 +103,7 @@ func TestRestoreRequestsAreChargedUntilTheirShardAnswers(t *testing.T) {
 		State: &pb.RestoreState{Run: 1, Phase: pb.RestorePhase_RESTORE_PHASE_LOADING},
 		Rows:  append(binary.AppendUvarint([]byte("\x01k"), model.MaxValueBytes), make([]byte, model.MaxValueBytes)...),
 	}
-	for range connectionRequestBytes/model.MaxValueBytes + 1 {
+	for range getConnectionRequestBytes()/model.MaxValueBytes + 1 {
 		ctx, cancel := context.WithCancel(t.Context())
 		errs := make(chan error, 1)
 		go func() {
@@ -120,7 +120,7 @@ func TestRestoreRequestsAreChargedUntilTheirShardAnswers(t *testing.T) {
 			return
 		}
 	}
-	require.Fail(t, "the node accepted more than connectionRequestBytes")
+	require.Fail(t, "the node accepted more than a connection's share of the requests")
 }
 
 func TestStopClosesAConnectionThatHasSentNothing(t *testing.T) {

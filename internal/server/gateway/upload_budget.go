@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/edgechase/edgechase/internal/base/bufferpool"
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 )
 
@@ -22,9 +23,9 @@ const (
 	receiveWindowBytes = 512 << 10
 	// Requests of up to maxBatchRequestBytes, such as batches of small calls, have their own credits, and never wait for larger ones.
 	maxBatchRequestBytes = 128 << 10
-	// nodeBatchBytes and nodeUploadBytes bound the two kinds of streams' requests, from their first byte until the loop has handled them.
-	nodeBatchBytes  = 64 << 20
-	nodeUploadBytes = 256 << 20
+	// memorybudget.Requests bounds the larger requests of streams, from their first byte until the loop has handled them.
+	// The others get 1/batchDivisor of that in addition.
+	batchDivisor = 4
 	// A connection may use 1/connectionShareDivisor of each.
 	connectionShareDivisor = 4
 )
@@ -39,9 +40,10 @@ type creditPool struct {
 type uploadBudget struct{ batches, uploads creditPool }
 
 func newUploadBudget(divisor int64) *uploadBudget {
+	uploadBytes := int64(memorybudget.Requests.GetBytes()) / divisor
 	return &uploadBudget{
-		batches: creditPool{credits: semaphore.NewWeighted(nodeBatchBytes / divisor)},
-		uploads: creditPool{credits: semaphore.NewWeighted(nodeUploadBytes / divisor)},
+		batches: creditPool{credits: semaphore.NewWeighted(uploadBytes / batchDivisor)},
+		uploads: creditPool{credits: semaphore.NewWeighted(uploadBytes)},
 	}
 }
 

@@ -29,9 +29,10 @@ var hostCoreCount = runtime.GOMAXPROCS(0)
 var ballast []byte
 
 // TuneRuntime sizes the Go runtime for a process that runs only the given node.
-// The GOMAXPROCS and GOGC environment variables take precedence.
+// The GOMAXPROCS, GOGC and GOMEMLIMIT environment variables take precedence.
 func TuneRuntime(cluster *config.Cluster, node model.NodeID) {
-	coreCount := computeCoreShare(cluster, node, hostCoreCount)
+	coreCount, memoryBytes := computeCoreShare(cluster, node, hostCoreCount), computeMemoryShare(cluster, node, getHostMemoryBytes())
+	limitMemory(memoryBytes, computeLoopCount(cluster, node, hostCoreCount))
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(computeProcessorCount(coreCount))
 	}
@@ -42,7 +43,7 @@ func TuneRuntime(cluster *config.Cluster, node model.NodeID) {
 	if coreCount > minProcessorCount { // small nodes keep their small resident size
 		// A heap that outgrows the region takes a fault for each small page, which delays all event loops.
 		// A larger share of the memory could exceed what the kernel lets a process map.
-		adviseHugePages(uint64(computeMemoryShare(cluster, node, getHostMemoryBytes()) / 4))
+		adviseHugePages(uint64(memoryBytes / 4))
 	}
 }
 
@@ -60,7 +61,7 @@ func TuneGeneratorRuntime() {
 	}
 }
 
-// limitBallast keeps sizeBytes a small share of GOMEMLIMIT. The runtime counts the ballast toward
+// limitBallast keeps sizeBytes a small share of the memory limit. The runtime counts the ballast toward
 // that limit although it is not resident, and collects continuously once the limit is reached.
 func limitBallast(sizeBytes int) int {
 	const limitDivisor = 16
@@ -81,7 +82,8 @@ func computeLoopCount(cluster *config.Cluster, node model.NodeID, hostCores int)
 	if cluster.Limits.EventLoops > 0 {
 		return cluster.Limits.EventLoops
 	}
-	return min((2*computeCoreShare(cluster, node, hostCores)+1)/3, maxDefaultLoopCount)
+	maxCount := max(int(computeMemoryShare(cluster, node, getHostMemoryBytes())/minBytesPerLoop), 1)
+	return min((2*computeCoreShare(cluster, node, hostCores)+1)/3, maxCount, maxDefaultLoopCount)
 }
 
 // computeCoreShare divides hostCores among the configured nodes on the host of node,

@@ -17,6 +17,8 @@ func TestCoresAreDividedAmongNodesOfOneHost(t *testing.T) {
 	require.Equal(t, 32, computeCoreShare(cluster, 4, 32))
 	require.Equal(t, 1, computeLoopCount(cluster, 1, 1))
 	require.Equal(t, maxDefaultLoopCount, computeLoopCount(cluster, 4, 256))
+	setConfiguredMemoryLimit(t, 512<<20)
+	require.Equal(t, 2, computeLoopCount(cluster, 4, 256))
 
 	require.Equal(t, 2, computeProcessorCount(1))
 	require.Equal(t, 12, computeProcessorCount(8))

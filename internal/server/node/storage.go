@@ -18,6 +18,9 @@ import (
 
 // openStorage opens the stores in parallel, because after a power loss each waits for reads of a cold disk.
 func (s *server) openStorage() error {
+	if err := checkMemory(getHostMemoryBytes()); err != nil {
+		return err
+	}
 	var group errgroup.Group
 	var rowsTime, raftLogTime, eventLogTime time.Duration
 	startOpening := func(open func() error, elapsed *time.Duration) {
@@ -64,11 +67,14 @@ func (s *server) openRowStore() (err error) {
 		PredatesValueFiles: replication.HasLegacyHistory, // One release introduced both.
 		MustExist:          s.directory.hasEntry(RaftLogDirectoryName),
 		CacheBytes:         computeRowCacheBytes(s.options.Cluster, s.options.Node, getHostMemoryBytes()),
-		ReplicaCount:       s.options.Cluster.ShardCount * s.options.Cluster.GetReplicaCount() / len(s.options.Cluster.Nodes),
+		ReplicaCount:       s.options.Cluster.ShardCount * s.options.Cluster.GetReplicaCount() / max(len(s.options.Cluster.Nodes), 1),
 		MaxLogBytes:        s.options.Cluster.Limits.RaftLogMiB << 20,
 		Scheduler:          s.options.scheduler,
 		Logger:             s.options.Logger,
 		Fatal:              s.reportFailure,
+	}
+	if configuredMiB := s.options.Cluster.Limits.RowCacheMiB; options.CacheBytes < configuredMiB<<20 {
+		s.options.Logger.Warn("limits.row_cache_mib is too large for the memory", "configured_mib", configuredMiB, "used_mib", options.CacheBytes>>20)
 	}
 	if s.rows, err = rowstore.Open(options); errors.Is(err, storage.ErrCorrupt) {
 		if err := s.quarantineRowStore(err, options.Directory); err != nil {

@@ -14,6 +14,8 @@ const (
 	evictionStepBytes = 64 << 10
 	// If the rounds let the caches exceed their limit by 1/overshootDivisor, each insertion evicts from its own cache.
 	overshootDivisor = 32
+	// From minWriteAroundBytes, copying a value to cold memory costs about as much as the miss that it may save.
+	minWriteAroundBytes = 32 << 10
 )
 
 // cacheBudget makes the caches of all replicas one cache with second-chance replacement, although each belongs to its loop.
@@ -44,7 +46,7 @@ func (b *cacheBudget) getPreloadBytes() int {
 }
 
 // rowCache holds recently used rows. Only a replica that serves reads has one.
-// Every write passes through it, so it is never stale.
+// Every write of a cached row passes through it, so it is never stale.
 type rowCache struct {
 	rows    table
 	preload preloadState
@@ -57,6 +59,17 @@ type rowCache struct {
 }
 
 func (c *rowCache) getMemoryBytes() int { return c.rows.getMemoryBytes() + c.indexBytes }
+
+// cacheWrite leaves a large value in its layer, unless a read has cached the row.
+func (r *replica) cacheWrite(hash uint64, key []byte, value model.Value) {
+	if len(value.Data) >= minWriteAroundBytes {
+		if _, isCached := r.cache.rows.getRow(hash, key); !isCached {
+			r.cacheEpoch++
+			return
+		}
+	}
+	r.cacheRow(hash, key, value)
+}
 
 func (r *replica) cacheRow(hash uint64, key []byte, value model.Value) {
 	addedBytes := r.cache.rows.putRow(hash, key, value)

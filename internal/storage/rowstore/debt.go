@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/diskshare"
 )
@@ -25,12 +26,16 @@ func (h *handle) GetDebt() float64 {
 }
 
 func (s *Store) getNormalBacklogBytes() int64 {
-	return storage.ComputeNormalBacklogBytes(cmp.Or(s.options.MaxLogBytes, math.MaxInt64))
+	return min(storage.ComputeNormalBacklogBytes(cmp.Or(s.options.MaxLogBytes, math.MaxInt64)), int64(memorybudget.DirtyRows.GetBytes()/2))
 }
 
-// countBlockedWrites adds to the backlog what a replica writes during its checkpoint. The
-// size of the log does not bound that memory, because the log is compressed.
-func (r *replica) countBlockedWrites() {
+// countWrites updates Store.dirtyBytes, and adds to the backlog what a replica writes during its checkpoint.
+// The size of the log does not bound that memory, because the log is compressed.
+func (r *replica) countWrites() {
+	if addedBytes := r.active.getDirtyBytes() - r.active.reportedBytes; addedBytes >= backlogStepBytes {
+		r.active.reportedBytes += addedBytes
+		r.store.dirtyBytes.Add(int64(addedBytes))
+	}
 	if addedBytes := r.active.getDirtyBytes() - r.active.backlogBytes; len(r.layers) > 1 && addedBytes >= backlogStepBytes {
 		r.active.backlogBytes += addedBytes
 		r.store.addCheckpointBacklog(int64(addedBytes))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/valuefile"
@@ -21,8 +22,8 @@ type layer struct {
 	deletionBytes int
 	// largeValueBytes is the size of the values in rows that belong in a value file.
 	largeValueBytes int
-	// backlogBytes is the part of the layer that Store.checkpointBacklogBytes includes.
-	backlogBytes int
+	// backlogBytes is the part of the layer that Store.checkpointBacklogBytes includes, and reportedBytes that in Store.dirtyBytes.
+	backlogBytes, reportedBytes int
 }
 
 func (l *layer) getDirtyBytes() int { return l.rows.usedBytes + l.records.usedBytes + l.deletionBytes }
@@ -59,6 +60,7 @@ func (r *replica) addLayer() {
 
 func (r *replica) clearMemory() {
 	r.store.addCheckpointBacklog(-int64(r.active.backlogBytes))
+	r.store.dirtyBytes.Add(-int64(r.active.reportedBytes))
 	r.layers = nil
 	r.addLayer()
 	r.generation++
@@ -70,7 +72,7 @@ func (r *replica) ReadCached(key string) (model.Value, bool) {
 		r.setCache(&rowCache{})
 	}
 	r.cache.wasRead = true
-	keyBytes := []byte(key)
+	keyBytes := unsafe.Slice(unsafe.StringData(key), len(key)) // A copy would escape to the heap.
 	hash := hashKey(keyBytes)
 	if value, isFound := r.cache.rows.getRow(hash, keyBytes); isFound {
 		return value, true
@@ -109,18 +111,18 @@ func (r *replica) completeRead(read *diskRead) {
 
 func (r *replica) Write(key []byte, value model.Value) {
 	r.active.rows.appendEntry(key, value)
-	r.countBlockedWrites()
+	r.countWrites()
 	if len(value.Data) >= valuefile.MinValueBytes {
 		r.active.largeValueBytes += len(value.Data)
 	}
 	if r.cache != nil {
-		r.cacheRow(hashKey(key), key, value)
+		r.cacheWrite(hashKey(key), key, value)
 	}
 }
 
 func (r *replica) PutRecord(key, value []byte) {
 	r.active.records.appendEntry(key, model.Value{Data: value, Exists: true})
-	r.countBlockedWrites()
+	r.countWrites()
 }
 
 func (r *replica) DeleteRecords(start, end []byte) {
@@ -139,6 +141,7 @@ func (r *replica) Checkpoint(metadata []byte, done func()) {
 	r.store.queueCommit(&commit{replica: r, layer: frozen, metadata: bytes.Clone(metadata), done: func() {
 		r.layers = slices.DeleteFunc(r.layers, func(candidate *layer) bool { return candidate == frozen })
 		frozen.rows.releasePages()
+		r.store.dirtyBytes.Add(-int64(frozen.reportedBytes))
 		r.generation++
 		done()
 	}})

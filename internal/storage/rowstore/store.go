@@ -77,6 +77,7 @@ type Store struct {
 	tableBytes               atomic.Int64
 	freeBytes                atomic.Int64
 	checkpointBacklogBytes   atomic.Int64
+	dirtyBytes               atomic.Int64
 	levelZeroDepth           atomic.Int64
 	compactedBytes           atomic.Uint64
 	monitor                  diskio.Monitor

@@ -9,15 +9,16 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
 // These bound the memory that is ahead of the replay. A segment's size does not, because it is compressed.
 const (
-	maxDecoderCount  = 8
 	maxQueuedChunks  = 32
 	chunkDataBytes   = 1 << 20
 	chunkRecordCount = 4096
+	bytesPerDecoder  = 2*maxSegmentBytes + maxQueuedChunks*chunkDataBytes
 )
 
 // decodedSegment is the output of a segmentDecoder.
@@ -52,7 +53,7 @@ type segmentDecoder struct {
 // visitSegments decodes the files of paths in parallel, and passes them to visit in order.
 // visit must receive all chunks unless it fails.
 func visitSegments(paths []string, truncated truncations, visit func(path string, decoded *decodedSegment) error) error {
-	decoders := make([]segmentDecoder, min(runtime.GOMAXPROCS(0), maxDecoderCount, len(paths)))
+	decoders := make([]segmentDecoder, min(runtime.GOMAXPROCS(0), memorybudget.LogRecovery.GetBytes()/bytesPerDecoder, len(paths)))
 	startFile := func(pathIndex int) {
 		if decoder := &decoders[pathIndex%len(decoders)]; pathIndex < len(paths) {
 			decoder.startDecoding(func() error { return decoder.decodeFile(paths[pathIndex]) })
