@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/cputime"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
 	"github.com/edgechase/edgechase/internal/engine/scheduler"
@@ -150,10 +151,15 @@ func BenchmarkCommit(b *testing.B) {
 			cluster := named.startCluster(b, &commitCount)
 			commitCount, cluster.messageCounts, cluster.recordCount = 0, [wire.KindCount]int{}, 0
 			b.ReportAllocs()
+			startTimes, _ := cputime.Read()
 			for count := 0; b.Loop(); count++ {
 				for commitCount <= count {
 					cluster.runStep()
 				}
+			}
+			// Two versions can share one core, and so its noise, if they are compared by this figure.
+			if times, err := cputime.Read(); err == nil {
+				b.ReportMetric(times.Subtract(startTimes).GetProcessSeconds()*1e9/float64(commitCount), "cpu-ns/op")
 			}
 			var transactionMessageCount, raftMessageCount int
 			for kind, count := range cluster.messageCounts {

@@ -64,29 +64,6 @@ func (c *Codec) IsAtEnd() bool { return c.decoding && len(c.buffer) == c.offset 
 // Fail makes the decoding pass return ErrMalformed.
 func (c *Codec) Fail() { c.failed, c.buffer, c.offset = true, nil, 0 }
 
-func (c *Codec) readUvarint() uint64 {
-	rest := c.buffer[c.offset:]
-	if len(rest) > 0 && rest[0] < 0x80 {
-		c.offset++
-		return uint64(rest[0])
-	}
-	value, size := binary.Uvarint(rest)
-	if size <= 0 {
-		c.Fail()
-		return 0
-	}
-	c.offset += size
-	return value
-}
-
-// writeUvarint appends in position, which stores only the buffer's length. Storing its address too would need a write barrier.
-func (c *Codec) writeUvarint(value uint64) {
-	for ; value >= 0x80; value >>= 7 {
-		c.buffer = append(c.buffer, byte(value)|0x80)
-	}
-	c.buffer = append(c.buffer, byte(value))
-}
-
 func (c *Codec) readBytes(size uint64) []byte {
 	rest := c.buffer[c.offset:]
 	if size > uint64(len(rest)) {
@@ -146,8 +123,9 @@ func Bytes(c *Codec, value *[]byte) {
 		*value = c.readBytes(c.readUvarint())
 		return
 	}
-	c.writeUvarint(uint64(len(*value)))
-	c.buffer = append(c.buffer, *value...)
+	if c.writeUvarint(uint64(len(*value))); len(*value) > 0 {
+		c.buffer = append(c.buffer, *value...)
+	}
 }
 
 // String codes a length-prefixed string.

@@ -74,20 +74,26 @@ func (*CommitRequest) Kind() Kind { return KindCommitRequest }
 
 // Code implements codec.Value.
 func (m *CommitRequest) Code(c *codec.Codec) {
-	codec.Fixed64(c, &m.Serial)
-	m.Txn.Code(c)
-	m.Owner.Code(c)
-	codec.Int(c, &m.Token)
-	codec.Int(c, &m.Primary)
-	codec.Int(c, &m.Class)
-	codec.Int(c, &m.Deadline)
-	codec.Bool(c, &m.IsPipelined)
-	codec.Bool(c, &m.HasClaimableRead)
-	codec.Bool(c, &m.NeedsLoggedVote)
-	codec.Int(c, &m.Staging)
-	codec.Int(c, &m.CallDigest)
-	codec.ReusedSlice(c, &m.Participants, codec.Int)
-	codec.ReusedSlice(c, &m.Writes, codec.Struct)
+	b := c.StartBlock(44)
+	codeLeadingTxn(b, &m.Txn)
+	codec.Field32(b, 12, &m.Primary)
+	codec.Field64(b, 16, &m.Serial)
+	codec.Field64(b, 24, &m.Token)
+	codec.Field64(b, 32, &m.CallDigest)
+	codec.Field16(b, 40, &m.Class)
+	codec.Field8(b, 42, &m.Staging)
+	codec.Flag(b, 43, 0, &m.IsPipelined)
+	codec.Flag(b, 43, 1, &m.HasClaimableRead)
+	codec.Flag(b, 43, 2, &m.NeedsLoggedVote)
+	codec.Section(c, m.Owner != model.Owner{} || m.Deadline != 0, func() {
+		m.Owner.Code(c)
+		codec.Int(c, &m.Deadline)
+	})
+	codec.ReusedInts(c, &m.Participants)
+	codec.Count(c, &m.Writes)
+	for index := range m.Writes {
+		m.Writes[index].Code(c)
+	}
 }
 
 // CommitReply answers a CommitRequest.
@@ -103,10 +109,11 @@ func (*CommitReply) Kind() Kind { return KindCommitReply }
 
 // Code implements codec.Value.
 func (m *CommitReply) Code(c *codec.Codec) {
-	m.Txn.Code(c)
+	b := c.StartBlock(17)
+	codeLeadingTxn(b, &m.Txn)
+	codec.Field32(b, 12, &m.Shard)
+	codec.Field8(b, 16, &m.Status)
 	m.Owner.Code(c)
-	codec.Int(c, &m.Shard)
-	codec.Int(c, &m.Status)
 }
 
 // Decision tells a prepared participant the outcome that Shard, the primary, has reached.

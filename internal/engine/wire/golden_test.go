@@ -60,3 +60,49 @@ func TestMessagesMatchGoldenBytes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, string(expected), string(actual), "run the test with -update if the change is intended")
 }
+
+// A field that the condition of its codec.Section omits would be lost, or stay in a reused message.
+func TestEachFieldOfAFrequentMessageIsCodedAlone(t *testing.T) {
+	for _, kind := range []Kind{KindLockRequest, KindLockReply, KindCommitRequest, KindCommitReply} {
+		empty := NewMessage(kind)
+		for index := range reflect.TypeOf(empty).Elem().NumField() {
+			message, reused := NewMessage(kind), NewMessage(kind)
+			field := reflect.ValueOf(message).Elem().Field(index)
+			switch field.Kind() {
+			case reflect.Pointer:
+				field.Set(reflect.New(field.Type().Elem()))
+			case reflect.Array:
+				fillFields(field.Index(field.Len()-1), "")
+			default:
+				fillFields(field, "")
+			}
+			require.NoError(t, codec.Unmarshal(codec.Marshal(message), reused))
+			decoded := reflect.ValueOf(reused).Elem().Field(index)
+			require.Equal(t, field.Interface(), decoded.Interface(), "field %d of %T", index, message)
+
+			require.NoError(t, codec.Unmarshal(codec.Marshal(empty), reused))
+			require.True(t, decoded.IsZero() || decoded.Kind() == reflect.Slice && decoded.Len() == 0, "field %d of %T is not reset", index, message)
+		}
+	}
+}
+
+func TestPeekingFindsTheTransactionAndTheFirstKey(t *testing.T) {
+	for _, message := range makeEmptyMessages() {
+		if !hasLeadingTxn[message.Kind()] {
+			continue
+		}
+		fields := reflect.ValueOf(message).Elem()
+		fillFields(fields, "")
+		if wait := fields.FieldByName("Wait"); wait.IsValid() {
+			fields = wait
+		}
+		id, _ := (&Envelope{Kind: message.Kind(), Payload: codec.Marshal(message)}).PeekTxn()
+		require.Equal(t, fields.FieldByName("Txn").Interface(), id, "%T", message)
+	}
+	encoded := codec.Marshal(&sampleRequest)
+	for length := range len(encoded) + 1 {
+		if key := (&Envelope{Kind: KindLockRequest, Payload: encoded[:length]}).PeekFirstKey(); key != nil || length == len(encoded) {
+			require.Equal(t, sampleRequest.Keys[0], key)
+		}
+	}
+}

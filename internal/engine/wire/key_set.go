@@ -24,7 +24,11 @@ func (s *KeySet) Contains(index int) bool {
 
 // Code implements codec.Value. An empty set takes one byte.
 func (s *KeySet) Code(c *codec.Codec) {
-	leadingBytes := bytes.TrimRight(s[:], "\x00")
+	leadingBytes := s[:]
+	if [len(s) - 1]byte(s[1:]) == [len(s) - 1]byte{} { // Most requests have few keys.
+		leadingBytes = s[:1]
+	}
+	leadingBytes = bytes.TrimRight(leadingBytes, "\x00")
 	codec.Bytes(c, &leadingBytes)
 	clear(s[copy(s[:], leadingBytes):])
 }

@@ -115,39 +115,46 @@ func (*LockRequest) Kind() Kind { return KindLockRequest }
 
 // Code implements codec.Value.
 func (m *LockRequest) Code(c *codec.Codec) {
-	codec.Fixed64(c, &m.Serial)
-	m.Wait.Code(c)
-	m.Owner.Code(c)
-	codec.Int(c, &m.Epoch)
-	codec.Int(c, &m.Token)
-	codec.Int(c, &m.Action)
-	codec.Int(c, &m.Mode)
-	codec.Int(c, &m.Class)
-	codec.Int(c, &m.Priority)
-	codec.Bool(c, &m.NoWait)
-	codec.Bool(c, &m.AcceptsProvisional)
-	codec.Bool(c, &m.IsAdmitted)
-	codec.Bool(c, &m.IsRequeued)
-	codec.Int(c, &m.QueuedAt)
-	codec.Int(c, &m.TimeToDeadline)
-	codec.Fixed64(c, &m.Age)
-	codec.Int(c, &m.Floor)
-	codec.Optional(c, &m.Hint)
-	codec.Int(c, &m.Timeout)
-	codec.Bytes(c, &m.Label)
-	codec.ReusedSlice(c, &m.HeldShards, codec.Int)
-	codec.ReusedSlice(c, &m.Keys, codec.Bytes)
-	codec.ReusedSlice(c, &m.PreviousTxns, codec.Struct)
-	m.UnreadKeys.Code(c)
-	codec.Optional(c, &m.Delegation)
-	if m.Action == ActionAcquire {
-		m.Modes, m.KeptKeyCount, m.ReturnedTry = m.Modes[:0], 0, 0
-	} else {
-		codec.ReusedSlice(c, &m.Modes, codec.Int)
-		codec.Int(c, &m.KeptKeyCount)
-		codec.Int(c, &m.ReturnedTry)
+	b := c.StartBlock(lockRequestBlockBytes)
+	codeLeadingTxn(b, &m.Wait.Txn)
+	codec.Field32(b, 12, &m.Wait.Request)
+	codec.Field64(b, 16, &m.Serial)
+	codec.Field64(b, 24, &m.Age)
+	codec.Field64(b, 32, &m.Token)
+	codec.Field16(b, 40, &m.Class)
+	codec.Field8(b, 42, &m.Action)
+	codec.Field8(b, 43, &m.Mode)
+	codec.Field8(b, 44, &m.Priority)
+	codec.Flag(b, 45, 0, &m.NoWait)
+	codec.Flag(b, 45, 1, &m.AcceptsProvisional)
+	codec.Flag(b, 45, 2, &m.IsAdmitted)
+	codec.Flag(b, 45, 3, &m.IsRequeued)
+	codec.Count(c, &m.Keys)
+	for index := range m.Keys {
+		codec.Bytes(c, &m.Keys[index])
 	}
-	codec.ReusedSlice(c, &m.Changes, codec.Struct)
+	codec.Int(c, &m.Epoch)
+	codec.Bytes(c, &m.Label)
+	codec.ReusedInts(c, &m.HeldShards)
+	codec.Section(c, m.Timeout != 0 || m.TimeToDeadline != 0 || m.Floor != 0 || m.Hint != nil, func() {
+		codec.Int(c, &m.Timeout)
+		codec.Int(c, &m.TimeToDeadline)
+		codec.Int(c, &m.Floor)
+		codec.Optional(c, &m.Hint)
+	})
+	codec.Section(c, m.UnreadKeys != KeySet{} || m.Delegation != nil || len(m.Modes)+len(m.Changes) > 0 || m.KeptKeyCount != 0, func() {
+		m.UnreadKeys.Code(c)
+		codec.Optional(c, &m.Delegation)
+		codec.ReusedSlice(c, &m.Modes, codec.Int)
+		codec.ReusedSlice(c, &m.Changes, codec.Struct)
+		codec.Int(c, &m.KeptKeyCount)
+	})
+	codec.Section(c, m.Owner != model.Owner{} || m.QueuedAt != 0 || len(m.PreviousTxns) > 0 || m.ReturnedTry != 0, func() {
+		m.Owner.Code(c)
+		codec.Int(c, &m.QueuedAt)
+		codec.ReusedSlice(c, &m.PreviousTxns, codec.Struct)
+		codec.Int(c, &m.ReturnedTry)
+	})
 }
 
 // MayDowngrade reports whether the request follows a refused increment.
@@ -192,20 +199,29 @@ func (*LockReply) Kind() Kind { return KindLockReply }
 
 // Code implements codec.Value.
 func (m *LockReply) Code(c *codec.Codec) {
-	m.Wait.Code(c)
-	codec.Int(c, &m.Shard)
-	codec.Int(c, &m.Status)
-	codec.Int(c, &m.Failure)
-	codec.Int(c, &m.Token)
-	codec.Int(c, &m.Floor)
-	codec.ReusedSlice(c, &m.Values, codec.Struct)
-	codec.Bytes(c, &m.Certificate)
-	codec.Int(c, &m.DowngradedMode)
-	codec.Bool(c, &m.HasQueue)
-	codec.Int(c, &m.Dependency)
-	codec.Int(c, &m.StagedAt)
-	m.Blocker.Code(c)
-	codec.Bytes(c, &m.ConflictKey)
+	b := c.StartBlock(29)
+	codeLeadingTxn(b, &m.Wait.Txn)
+	codec.Field32(b, 12, &m.Wait.Request)
+	codec.Field64(b, 16, &m.Token)
+	codec.Field32(b, 24, &m.Shard)
+	codec.Field8(b, 28, &m.Status)
+	codec.Count(c, &m.Values)
+	for index := range m.Values {
+		m.Values[index].Code(c)
+	}
+	codec.Section(c, m.Floor != 0 || m.DowngradedMode != 0 || m.HasQueue || m.Dependency != 0 || m.StagedAt != 0, func() {
+		codec.Int(c, &m.Floor)
+		codec.Int(c, &m.DowngradedMode)
+		codec.Bool(c, &m.HasQueue)
+		codec.Int(c, &m.Dependency)
+		codec.Int(c, &m.StagedAt)
+	})
+	codec.Section(c, m.Failure != 0 || len(m.Certificate)+len(m.ConflictKey) > 0 || m.Blocker != Blocker{}, func() {
+		codec.Int(c, &m.Failure)
+		codec.Bytes(c, &m.Certificate)
+		m.Blocker.Code(c)
+		codec.Bytes(c, &m.ConflictKey)
+	})
 }
 
 // WaitNotice tells a coordinator that a request is queued. It may be lost.
@@ -258,9 +274,9 @@ func (*Release) Kind() Kind { return KindRelease }
 
 // Code implements codec.Value.
 func (m *Release) Code(c *codec.Codec) {
+	m.Txn.Code(c)
 	codec.Fixed64(c, &m.Serial)
 	m.Owner.Code(c)
-	m.Txn.Code(c)
 	codec.Int(c, &m.Outcome)
 	codec.Bool(c, &m.MayBeResumed)
 }

@@ -34,8 +34,8 @@ type CommitBody struct {
 // Code implements codec.Value.
 func (b *CommitBody) Code(c *codec.Codec) {
 	codec.Int(c, &b.CallDigest)
-	codec.ReusedSlice(c, &b.Participants, codec.Int)
-	codec.ReusedSlice(c, &b.Writes, codec.Struct)
+	codec.ReusedInts(c, &b.Participants)
+	codeWrites(c, &b.Writes)
 	skipSlots(c, 2)
 }
 
@@ -53,7 +53,7 @@ func (b *PrepareBody) Code(c *codec.Codec) {
 	codec.Int(c, &b.Token)
 	codeConstant(c, 1) // the length of the list of shards
 	codec.Int(c, &b.Primary)
-	codec.ReusedSlice(c, &b.Writes, codec.Struct)
+	codeWrites(c, &b.Writes)
 	codeGrants(c, &b.Grants)
 	codeOwner(c, &b.Owner)
 }
@@ -62,7 +62,7 @@ func (b *PrepareBody) Code(c *codec.Codec) {
 type SumsBody struct{ Sums []Write }
 
 // Code implements codec.Value.
-func (b *SumsBody) Code(c *codec.Codec) { codec.ReusedSlice(c, &b.Sums, codec.Struct) }
+func (b *SumsBody) Code(c *codec.Codec) { codeWrites(c, &b.Sums) }
 
 // LastCommitBody is the body of SetLastCommit.
 type LastCommitBody struct{ CommitNumber uint64 }
@@ -83,6 +83,13 @@ type Write struct {
 func (w *Write) Code(c *codec.Codec) {
 	codec.Bytes(c, &w.Key)
 	model.CodeWrite(c, &w.Value, &w.IsIncrement, &w.Delta)
+}
+
+func codeWrites(c *codec.Codec, writes *[]Write) {
+	codec.Count(c, writes)
+	for index := range *writes {
+		(*writes)[index].Code(c)
+	}
 }
 
 // HasValue is false for a prepared increment.

@@ -16,12 +16,13 @@ type TokensBody struct{ Tokens []uint64 }
 // Code implements codec.Value. Each token is coded as its XOR with the previous one, which is usually short.
 func (b *TokensBody) Code(c *codec.Codec) {
 	var previous uint64
-	codec.ReusedSlice(c, &b.Tokens, func(c *codec.Codec, token *uint64) {
-		difference := *token ^ previous
+	codec.Count(c, &b.Tokens)
+	for index := range b.Tokens {
+		difference := b.Tokens[index] ^ previous
 		codec.Int(c, &difference)
-		*token = difference ^ previous
-		previous = *token
-	})
+		previous ^= difference
+		b.Tokens[index] = previous
+	}
 }
 
 // TokenRange has the tokens from First through Last.
