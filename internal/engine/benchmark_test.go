@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -39,10 +40,12 @@ type transferSession struct {
 	readyHandles, dueHandles []uint64
 	commitCount              *int
 
-	call   pb.Call
-	keys   [rowsPerTransfer][]byte
-	writes [2]*pb.Write
-	steps  [rowsPerTransfer]*pb.Step
+	// groupCalls have only the handles of the calls that a gateway would decode together.
+	groupCalls [8]*pb.Call
+	call       pb.Call
+	keys       [rowsPerTransfer][]byte
+	writes     [2]*pb.Write
+	steps      [rowsPerTransfer]*pb.Step
 }
 
 type transfer struct {
@@ -58,7 +61,7 @@ func (load transferLoad) startCluster(tb testing.TB, commitCount *int) *benchmar
 		s := &transferSession{
 			transferLoad: load, tb: tb, loop: l, shards: l.engine.GetServingShards(), random: rand.New(rand.NewPCG(1, uint64(index))), value: value,
 			transfers: make([]transfer, load.clientsPerLoop), commitCount: commitCount,
-			writes: [...]*pb.Write{{}, {}}, steps: [...]*pb.Step{{}, {}, {}},
+			groupCalls: [...]*pb.Call{{}, {}, {}, {}, {}, {}, {}, {}}, writes: [...]*pb.Write{{}, {}}, steps: [...]*pb.Step{{}, {}, {}},
 		}
 		require.NotEmpty(tb, s.shards)
 		s.session = l.engine.Coordinator().OpenSession(s.handleReply)
@@ -92,9 +95,15 @@ func (s *transferSession) handleReply(reply *pb.Reply) {
 
 func (s *transferSession) sendCalls() {
 	s.dueHandles, s.readyHandles = s.readyHandles, s.dueHandles[:0]
-	for _, handle := range s.dueHandles {
-		s.buildNextCall(handle)
-		s.session.HandleCall(&s.call)
+	for group := range slices.Chunk(s.dueHandles, len(s.groupCalls)) {
+		for index, handle := range group {
+			s.groupCalls[index].Handle = handle
+		}
+		s.session.PrefetchTxns(s.groupCalls[:len(group)])
+		for _, handle := range group {
+			s.buildNextCall(handle)
+			s.session.HandleCall(&s.call)
+		}
 	}
 }
 

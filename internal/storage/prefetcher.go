@@ -1,14 +1,24 @@
 package storage
 
-// Prefetcher is implemented by Rows that can overlap the cache misses of several accesses.
+// Prefetcher is implemented by Rows that can overlap the cache misses of several accesses. Its methods change nothing.
+// An access needs two loads, of which the second depends on the first. So callers start the first for all their keys.
 type Prefetcher interface {
-	// Prefetch is a hint that keys are about to be read or written. It changes nothing.
-	Prefetch(keys [][]byte)
+	// PrefetchSlot is a hint that key is about to be read or written.
+	PrefetchSlot(key []byte) (hash uint64)
+	// PrefetchRow follows PrefetchSlot, which has returned hash.
+	PrefetchRow(key []byte, hash uint64)
 }
 
-// PrefetchRows calls Prefetch if rows is a Prefetcher.
-func PrefetchRows(rows Rows, keys [][]byte) {
+// GetPrefetcher returns rows, or else a Prefetcher that does nothing.
+func GetPrefetcher(rows Rows) Prefetcher {
 	if prefetcher, isPrefetcher := rows.(Prefetcher); isPrefetcher {
-		prefetcher.Prefetch(keys)
+		return prefetcher
 	}
+	return noPrefetcher{}
 }
+
+type noPrefetcher struct{}
+
+func (noPrefetcher) PrefetchSlot([]byte) uint64 { return 0 }
+
+func (noPrefetcher) PrefetchRow([]byte, uint64) {}

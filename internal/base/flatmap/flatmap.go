@@ -36,7 +36,17 @@ type slot[K comparable, V any] struct {
 	value V
 }
 
-func hashKey[K comparable](key K) uint64 { return maphash.Comparable(hashSeed, key) | usedFlag }
+// HashKey returns the hash that the methods with the suffix Hashed need for key.
+func (*Map[K, V]) HashKey(key K) uint64 {
+	switch number := any(key).(type) {
+	case uint64:
+		return hashIntegers(number, 0)
+	case uint32:
+		return hashIntegers(0, number)
+	default:
+		return maphash.Comparable(hashSeed, key) | usedFlag
+	}
+}
 
 // Len returns the number of entries.
 func (m *Map[K, V]) Len() int { return m.entryCount }
@@ -52,7 +62,15 @@ func (m *Map[K, V]) Lookup(key K) (value V, isFound bool) {
 	if m.entryCount == 0 {
 		return value, false
 	}
-	return m.lookUpHashed(hashKey(key), key)
+	return m.lookUpHashed(m.HashKey(key), key)
+}
+
+// GetHashed is Get for a key with hash.
+func (m *Map[K, V]) GetHashed(hash uint64, key K) (value V) {
+	if m.entryCount == 0 {
+		return value
+	}
+	return m.slots[m.findSlot(hash, key)].value
 }
 
 func (m *Map[K, V]) lookUpHashed(hash uint64, key K) (value V, isFound bool) {
@@ -62,37 +80,49 @@ func (m *Map[K, V]) lookUpHashed(hash uint64, key K) (value V, isFound bool) {
 
 // Prefetch starts to load the slot of key, so that a later access does not wait for it.
 func (m *Map[K, V]) Prefetch(key K) {
-	m.prefetchHashed(hashKey(key))
+	m.PrefetchHashed(m.HashKey(key))
 }
 
-func (m *Map[K, V]) prefetchHashed(hash uint64) {
+// PrefetchHashed is Prefetch for a key with hash.
+func (m *Map[K, V]) PrefetchHashed(hash uint64) {
 	if len(m.slots) > 0 {
 		prefetch.LoadObject(&m.slots[hash&uint64(len(m.slots)-1)])
 	}
 }
 
 // Set adds or replaces the entry of key.
-func (m *Map[K, V]) Set(key K, value V) { m.setHashed(hashKey(key), key, value) }
+func (m *Map[K, V]) Set(key K, value V) { m.SetHashed(m.HashKey(key), key, value) }
 
-func (m *Map[K, V]) setHashed(hash uint64, key K, value V) {
+// SetHashed is Set for a key with hash.
+func (m *Map[K, V]) SetHashed(hash uint64, key K, value V) {
+	found := m.ensureSlot(hash, key)
+	found.key, found.value = key, value
+}
+
+// Ensure returns the value of key, which it adds as zero if necessary. The pointer is valid until the next change of the Map.
+func (m *Map[K, V]) Ensure(key K) *V { return &m.ensureSlot(m.HashKey(key), key).value }
+
+func (m *Map[K, V]) ensureSlot(hash uint64, key K) *slot[K, V] {
 	if 4*m.entryCount >= 3*len(m.slots) {
 		m.resizeSlots(max(2*len(m.slots), minSlotCount))
 	}
 	found := &m.slots[m.findSlot(hash, key)]
 	if found.hash == 0 {
+		found.hash, found.key = hash, key
 		m.entryCount++
 	}
-	*found = slot[K, V]{hash, key, value}
+	return found
 }
 
 // Delete removes the entry of key, if there is one.
 func (m *Map[K, V]) Delete(key K) {
 	if m.entryCount > 0 {
-		m.deleteHashed(hashKey(key), key)
+		m.DeleteHashed(m.HashKey(key), key)
 	}
 }
 
-func (m *Map[K, V]) deleteHashed(hash uint64, key K) {
+// DeleteHashed is Delete for a key with hash. The Map must not be empty.
+func (m *Map[K, V]) DeleteHashed(hash uint64, key K) {
 	emptyIndex, mask := m.findSlot(hash, key), uint64(len(m.slots)-1)
 	if m.slots[emptyIndex].hash == 0 {
 		return

@@ -11,16 +11,18 @@ type txnID = struct {
 	Coordinator uint32
 }
 
-// txnHashSeeds are random, like hashSeed.
-var txnHashSeeds = [...]uint64{maphash.Comparable(hashSeed, 0), maphash.Comparable(hashSeed, 1), maphash.Comparable(hashSeed, 2) | 1}
+// integerHashSeeds are random, like hashSeed.
+var integerHashSeeds = [...]uint64{maphash.Comparable(hashSeed, 0), maphash.Comparable(hashSeed, 1), maphash.Comparable(hashSeed, 2) | 1}
 
 // TxnMap is a Map from transaction IDs that hashes them in registers. Package maphash reads a key
 // from memory with one wide load, which must wait for the two narrower stores and all earlier ones.
 type TxnMap[K ~txnID, V any] struct{ entries Map[K, V] }
 
-func hashTxnID(id txnID) uint64 {
-	high, low := bits.Mul64(id.Sequence^txnHashSeeds[0], uint64(id.Coordinator)^txnHashSeeds[1])
-	high, low = bits.Mul64(high^low, txnHashSeeds[2])
+func hashTxnID(id txnID) uint64 { return hashIntegers(id.Sequence, id.Coordinator) }
+
+func hashIntegers(first uint64, second uint32) uint64 {
+	high, low := bits.Mul64(first^integerHashSeeds[0], uint64(second)^integerHashSeeds[1])
+	high, low = bits.Mul64(high^low, integerHashSeeds[2])
 	return high ^ low | usedFlag
 }
 
@@ -42,15 +44,15 @@ func (m *TxnMap[K, V]) Lookup(key K) (value V, isFound bool) {
 }
 
 // Prefetch is Map.Prefetch.
-func (m *TxnMap[K, V]) Prefetch(key K) { m.entries.prefetchHashed(hashTxnID(txnID(key))) }
+func (m *TxnMap[K, V]) Prefetch(key K) { m.entries.PrefetchHashed(hashTxnID(txnID(key))) }
 
 // Set is Map.Set.
-func (m *TxnMap[K, V]) Set(key K, value V) { m.entries.setHashed(hashTxnID(txnID(key)), key, value) }
+func (m *TxnMap[K, V]) Set(key K, value V) { m.entries.SetHashed(hashTxnID(txnID(key)), key, value) }
 
 // Delete is Map.Delete.
 func (m *TxnMap[K, V]) Delete(key K) {
 	if m.Len() > 0 {
-		m.entries.deleteHashed(hashTxnID(txnID(key)), key)
+		m.entries.DeleteHashed(hashTxnID(txnID(key)), key)
 	}
 }
 

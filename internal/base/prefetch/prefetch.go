@@ -51,6 +51,11 @@ func LoadObject[T any](object *T) *T {
 	return object
 }
 
+// LoadAs prefetches the memory of a T at the address of first. That need not be a T.
+func LoadAs[T, F any](first *F) {
+	loadLines(unsafe.Pointer(first), unsafe.Sizeof(*(*T)(nil)))
+}
+
 // LoadSlice prefetches the leading elements.
 func LoadSlice[T any](elements []T) {
 	if len(elements) > 0 {

@@ -14,7 +14,9 @@ const (
 
 // contendedKeys is a direct-mapped cache of the first keys of transactions that were recently marked or stalled at a lock.
 type contendedKeys struct {
-	entries [contendedKeyCapacity]contendedKey
+	// lastExpiry spares a cache miss while there is no contention.
+	lastExpiry time.Duration
+	entries    [contendedKeyCapacity]contendedKey
 }
 
 type contendedKey struct {
@@ -25,11 +27,12 @@ type contendedKey struct {
 
 func (k *contendedKeys) add(class model.Class, key wire.KeyHash, now time.Duration) {
 	hash := uint32(class) ^ uint32(key)
-	k.entries[hash%contendedKeyCapacity] = contendedKey{hash, now + contendedKeyRetention}
+	k.lastExpiry = now + contendedKeyRetention
+	k.entries[hash%contendedKeyCapacity] = contendedKey{hash, k.lastExpiry}
 }
 
 func (k *contendedKeys) contains(class model.Class, key wire.KeyHash, now time.Duration) bool {
 	hash := uint32(class) ^ uint32(key)
-	entry := k.entries[hash%contendedKeyCapacity]
-	return entry.hash == hash && now < entry.expiry
+	entry := &k.entries[hash%contendedKeyCapacity]
+	return now < k.lastExpiry && entry.hash == hash && now < entry.expiry
 }

@@ -3,18 +3,7 @@ package coordinator
 import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/base/prefetch"
 )
-
-// PrefetchTxns is a hint that calls are about to be handled. It overlaps their cache misses.
-func (s *Session) PrefetchTxns(calls []*pb.Call) {
-	for _, call := range calls {
-		s.txns.Prefetch(call.GetHandle())
-	}
-	for _, call := range calls {
-		prefetch.LoadObject(s.txns.Get(call.GetHandle()))
-	}
-}
 
 // HandleCall starts call. It retains only the label.
 func (i *Input) HandleCall(call *pb.Call) { i.session.handleCall(i, call) }
@@ -81,9 +70,6 @@ func (s *Session) startCall(txn *transaction, call *pb.Call) {
 		s.endIdle(txn, end)
 		return
 	}
-	// The reply of a shard on this loop is handled right after the current batch of calls.
-	s.coordinator.txns.bySequence.Prefetch(txn.id.Sequence)
-	prefetch.LoadSlice(txn.held.grants.encoded[len(txn.held.grants.encoded):cap(txn.held.grants.encoded)])
 	txn.retries.resetRouteChecks()
 	s.coordinator.admitter.chargeCall(txn, call)
 	txn.limits.startCallPeriod(s.coordinator.Context.Now())

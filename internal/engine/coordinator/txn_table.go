@@ -97,7 +97,7 @@ func (t *txnTable) listTxnsOn(shard model.ShardID) iter.Seq[*transaction] {
 
 // find also unparks the transaction, which the caller may change.
 func (t *txnTable) find(id model.TxnID) *transaction {
-	txn := prefetch.LoadObject(t.bySequence.Get(id.Sequence))
+	txn := t.bySequence.Get(id.Sequence)
 	if txn == nil || id.Coordinator != t.coordinatorID {
 		txn = t.resumed[id]
 	}

@@ -12,7 +12,7 @@ func (t *Table[T]) Enqueue(txn *Txn[T], key []byte, mode model.Mode, number uint
 	assert(txn.Wait == nil, "Enqueue: txn already waits")
 	l := t.findLock(key)
 	if l == nil {
-		l = t.addLock(viewKey(key))
+		l = t.addLock(t.locks.HashKey(viewKey(key)), viewKey(key))
 	}
 	if l.queue == nil {
 		l.queue = new(waitQueue[T])

@@ -64,15 +64,16 @@ type Request[T any] struct {
 }
 
 type lock[T any] struct {
-	key     string
-	holders []*Request[T]
+	// Most locks only ever have one request, which shares the lock's allocation and its address.
+	firstRequest Request[T]
+	key          string
+	hash         uint64 // of key, in Table.locks
+	holders      []*Request[T]
 	// queue is nil until the first wait.
 	queue     *waitQueue[T]
 	isChanged bool
 
-	// Most locks only ever have one request, which shares the lock's allocation.
 	inlineHolders [1]*Request[T]
-	firstRequest  Request[T]
 	// inlineKey backs a short key. It never changes, because the callers of GetKey may retain the string.
 	inlineKey [32]byte
 }
@@ -112,7 +113,6 @@ func (t *Table[T]) GetUnqueuedHolders(key []byte) []*Request[T] {
 // FindGrant returns the grant of key to txn, or nil.
 func (t *Table[T]) FindGrant(txn *Txn[T], key []byte) *Request[T] {
 	if len(txn.Grants) <= maxScannedGrants {
-		txn.prefetchGrants()
 		for _, grant := range txn.Grants {
 			if grant.lock.key == string(key) {
 				return grant
@@ -137,9 +137,10 @@ func (r *Request[T]) FindBlockingGrant(holder *Txn[T]) *Request[T] {
 // If txn already holds key in a mode that covers mode, it returns that earlier grant. Any upgrade is to model.Exclusive.
 func (t *Table[T]) TryAcquire(txn *Txn[T], key []byte, mode model.Mode, number uint32) *Request[T] {
 	assert(txn.Wait == nil, "TryAcquire: txn already waits")
-	l := t.findLock(key)
+	hash := t.locks.HashKey(viewKey(key))
+	l := t.locks.GetHashed(hash, viewKey(key))
 	if l == nil {
-		return t.addLock(viewKey(key)).grantFirst(txn, mode, number)
+		return t.addLock(hash, viewKey(key)).grantFirst(txn, mode, number)
 	}
 	held := l.findGrant(txn)
 	if held != nil {
@@ -158,7 +159,7 @@ func (t *Table[T]) Restore(txn *Txn[T], key string, mode model.Mode, number uint
 	if l := t.locks.Get(key); l != nil {
 		return l.grant(&Request[T]{Txn: txn, Number: number, Mode: mode, lock: l})
 	}
-	return t.addLock(key).grantFirst(txn, mode, number)
+	return t.addLock(t.locks.HashKey(key), key).grantFirst(txn, mode, number)
 }
 
 // viewKey converts key without a copy, for a callee that does not retain it.
@@ -171,28 +172,30 @@ func (t *Table[T]) findLock(key []byte) *lock[T] {
 // PrefetchLock is a hint that key is about to be requested.
 func (t *Table[T]) PrefetchLock(key []byte) { t.locks.Prefetch(viewKey(key)) }
 
-// prefetchGrants starts to load the leading grants and their locks, and returns those grants.
-func (t *Txn[T]) prefetchGrants() []*Request[T] {
-	grants := t.Grants[:min(len(t.Grants), maxScannedGrants)]
-	for _, grant := range grants {
-		prefetch.LoadObject(grant)
+// PrefetchGrants starts to load the leading grants. A lock is loaded with its first request.
+func (t *Txn[T]) PrefetchGrants() {
+	for _, grant := range t.Grants[:min(len(t.Grants), maxScannedGrants)] {
+		prefetch.LoadAs[lock[T]](grant)
 	}
-	for _, grant := range grants {
-		prefetch.LoadObject(grant.lock)
+}
+
+// PrefetchRelease is a hint that txn, whose grants have been loaded, is about to be released.
+func (t *Table[T]) PrefetchRelease(txn *Txn[T]) {
+	for _, grant := range txn.Grants[:min(len(txn.Grants), maxScannedGrants)] {
+		t.locks.PrefetchHashed(grant.lock.hash)
 	}
-	return grants
 }
 
 // addLock adds a lock without holders. It does not retain key.
-func (t *Table[T]) addLock(key string) *lock[T] {
+func (t *Table[T]) addLock(hash uint64, key string) *lock[T] {
 	l := new(lock[T])
-	l.holders = l.inlineHolders[:0]
+	l.hash, l.holders = hash, l.inlineHolders[:0]
 	if len(key) <= len(l.inlineKey) {
 		l.key = viewKey(append(l.inlineKey[:0], key...))
 	} else {
 		l.key = strings.Clone(key)
 	}
-	t.locks.Set(l.key, l)
+	t.locks.SetHashed(hash, l.key, l)
 	return l
 }
 
@@ -204,9 +207,6 @@ func (l *lock[T]) grantFirst(txn *Txn[T], mode model.Mode, number uint32) *Reque
 // Release removes all grants of txn. Waiters are granted by the next GrantWaiters.
 func (t *Table[T]) Release(txn *Txn[T]) {
 	assert(txn.Wait == nil, "Release: txn still waits")
-	for _, grant := range txn.prefetchGrants() {
-		t.locks.Prefetch(grant.lock.key)
-	}
 	for _, grant := range txn.Grants {
 		t.removeHolder(grant)
 	}
@@ -237,7 +237,7 @@ func (t *Table[T]) removeHolder(grant *Request[T]) {
 func (t *Table[T]) markChanged(l *lock[T]) {
 	switch {
 	case l.getHead() == nil && len(l.holders) == 0:
-		t.locks.Delete(l.key)
+		t.locks.DeleteHashed(l.hash, l.key)
 	case l.getHead() != nil && !l.isChanged:
 		l.isChanged = true
 		t.changed = append(t.changed, l)

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 // sliceLength is the number of inputs that run between two selections of a class.
@@ -24,6 +26,7 @@ type backlog struct {
 	starts         queue
 	bulk           bulkQueue
 	malformedCount uint64
+	prefetched     [sliceLength]wire.Envelope
 }
 
 func (b *backlog) initialize(context *loop.Context, machine Machine) {
@@ -94,10 +97,35 @@ func (b *backlog) runSlice(class Class) {
 		b.context.IsDeliveringBulk = false
 	default:
 		source := &b.queues[class]
+		b.prefetchSlice(source)
 		for count, isCallback := 0, false; count < sliceLength && !isCallback && !source.isEmpty(); count++ {
 			isCallback = source.batches[0].inputs[source.nextIndex].callback != nil
 			source.runNext(b.runInput)
 		}
+	}
+}
+
+// prefetchSlice announces the messages of the next slice of source to the machine, and loads the payloads of the one after it.
+func (b *backlog) prefetchSlice(source *queue) {
+	const leadingPayloadBytes = 128
+	envelopes, startIndex, seenCount := b.prefetched[:0], source.nextIndex, 0
+batches:
+	for _, next := range source.batches {
+		for index := startIndex; index < len(next.inputs); index, seenCount = index+1, seenCount+1 {
+			message := &next.inputs[index]
+			if message.callback != nil || seenCount == 2*sliceLength {
+				break batches
+			}
+			prefetch.LoadSlice(next.payloads[message.payloadStart:min(message.payloadEnd, message.payloadStart+leadingPayloadBytes)])
+			if seenCount < sliceLength {
+				envelopes = append(envelopes, next.getEnvelope(message))
+			}
+		}
+		startIndex = 0
+	}
+	if len(envelopes) > 0 {
+		b.machine.Prefetch(envelopes)
+		clear(envelopes)
 	}
 }
 

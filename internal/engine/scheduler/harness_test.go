@@ -125,3 +125,5 @@ func (h *harness) countEvents() map[string]int {
 	}
 	return counts
 }
+
+func (*harness) Prefetch([]wire.Envelope) {}

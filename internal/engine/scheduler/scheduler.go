@@ -45,6 +45,8 @@ const (
 type Machine interface {
 	// Deliver returns an error if envelope is malformed. It must not retain the payload.
 	Deliver(from model.NodeID, envelope wire.Envelope) error
+	// Prefetch is a hint that envelopes are about to be delivered. It must not retain them.
+	Prefetch(envelopes []wire.Envelope)
 	// CanDeliverEarly reports whether an urgent message may overtake all undelivered ones.
 	CanDeliverEarly(envelope wire.Envelope) bool
 	Flush()

@@ -279,3 +279,5 @@ func TestSteadyTrafficAllocatesNothing(t *testing.T) {
 		h.runUntilIdle()
 	}))
 }
+
+func (discardingMachine) Prefetch([]wire.Envelope) {}

@@ -41,10 +41,8 @@ func setFinisher(finish commandFinisher, kinds ...stored.Kind) {
 
 // Apply implements replication.StateMachine.
 func (r *replica) Apply(index uint64, data []byte) {
-	prefetch.LoadSlice(data)
 	prefetch.LoadObject(r)
-	prefetch.LoadObject(r.state.prepared)
-	prefetch.LoadRegions(r.set.workingSets[r.id])
+	r.prefetchEntry(data)
 	r.appliedIndex = index
 	// A table opens after its stored.Open command, so every later entry is one of its own proposals.
 	author := r.table

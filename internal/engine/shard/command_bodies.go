@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
-	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 )
 
@@ -29,7 +28,6 @@ func setBody[T any](target *T, body T) *T {
 // decodeBody fills target from a replicated command body, and returns target. The body is checksummed
 // and was written by this code, so failure means that the replica cannot continue correctly.
 func decodeBody[T codec.Value](b *buffers, body []byte, target T) T {
-	prefetch.LoadSlice(body)
 	if err := b.codec.Decode(body, target); err != nil {
 		panic(fmt.Errorf("replicated command body: %w", err))
 	}

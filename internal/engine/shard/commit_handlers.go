@@ -99,7 +99,7 @@ func (r *replica) applyCommitPrepared(txn model.TxnID, sumsBody []byte) {
 }
 
 func (r *replica) applyWrites(txn model.TxnID, writes []stored.Write) {
-	r.prefetchWrites(txn, writes)
+	r.prefetchWrites(writes)
 	writeRows(r.rows, writes)
 	r.views.observeCommit(txn, writes)
 }

@@ -39,7 +39,6 @@ type commitParticipant struct {
 // handleCommitRequest delivers a copy of message again if request has to wait for staged commits or for credit.
 func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, message deferredMessage) {
 	id, owner := request.Txn, request.Owner
-	p.txns.prefetchTxn(id, owner)
 	p.txns.watermarks.observeSerial(owner.GetCoordinator(id), request.Serial)
 	isPrimary := request.Primary == p.env.shard && len(request.Writes) > 0
 	switch txn := p.txns.find(id); {
@@ -296,6 +295,7 @@ func (p *commitParticipant) handleDecision(decision *wire.Decision, message defe
 // The sums of increments are not written before that: earlier sums of their rows may be unapplied.
 func (p *commitParticipant) commitPrepared(txn *transaction, primary model.ShardID) {
 	writes := p.env.buffers.decodePrepare(p.state.prepared.Get(txn.ID)).Writes
+	p.queue.table.replica.prefetchWrites(writes)
 	writeRows(p.rows, writes)
 	p.unappliedCommits.Set(txn.ID, primary)
 	p.releaser.endToken(txn) // The command may fill its entry.

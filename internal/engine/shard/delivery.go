@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -31,10 +30,7 @@ func (s *Set) Deliver(from model.NodeID, envelope wire.Envelope) error {
 	if int(shard) >= len(s.replicas) {
 		return fmt.Errorf("message for shard %d of %d", shard, len(s.replicas))
 	}
-	if shard != s.lastShard || !s.options.Context.IsDeliveringBulk {
-		prefetch.LoadRegions(s.workingSets[shard])
-	}
-	s.lastShard = shard
+	s.loadWorkingSet(shard)
 	r := s.replicas[shard]
 	switch {
 	case setHandlers[envelope.Kind] != nil:

@@ -42,7 +42,7 @@ type buffers struct {
 	valueBytes    []byte
 	sums          []byte
 
-	prefetchedKeys [8][]byte
+	prefetcher prefetcher
 }
 
 func (b *buffers) convertWrites(writes []wire.RowWrite) []stored.Write {

@@ -96,7 +96,7 @@ func (r *replica) openRestoredTable(openIndex uint64, content restoredLocks) {
 	r.context.ObserveTimestamp(r.state.clockBound)
 	r.table, r.tableOpenTime = newTable(r, openIndex, content), r.context.Now()
 	r.departure = nil
-	r.set.workingSets[r.id] = r.table.listWorkingSet()
+	r.set.workingSets[r.id] = makeWorkingSet(r.table)
 	r.table.restoreImage(content.image)
 	for _, txn := range collectSortedIDs(r.state.decisions.Keys) {
 		r.table.primary.announceDecision(txn)
@@ -109,7 +109,7 @@ func (r *replica) openRestoredTable(openIndex uint64, content restoredLocks) {
 // detachTable stops the table from receiving messages and applied commands.
 func (r *replica) detachTable() {
 	r.table.env.isCurrent = false
-	r.table, r.set.workingSets[r.id] = nil, nil
+	r.table, r.set.workingSets[r.id] = nil, workingSet{}
 }
 
 // handleOpenApplied opens the table of a leader, which has now applied all entries of earlier terms. A handover

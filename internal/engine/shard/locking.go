@@ -41,7 +41,9 @@ func isWellFormed(request *wire.LockRequest) bool {
 }
 
 func (a *lockAcquirer) handleRequest(request *wire.LockRequest) {
-	a.prefetchRequest(request)
+	if len(request.Keys) > 1 {
+		a.prefetchKeys(request.Keys[1:])
+	}
 	id, coordinator := request.Wait, request.Owner.GetCoordinator(request.Wait.Txn)
 	highestSerial := a.txns.watermarks.observeSerial(coordinator, request.Serial)
 	if request.Serial <= highestSerial && !seededbug.IsActive(seededbug.AcceptLateDelegation) { // It may follow its recall or its withdrawal.

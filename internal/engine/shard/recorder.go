@@ -83,7 +83,7 @@ func makeWaitRecord(wait *lockRequest, priority uint8, age model.Timestamp) even
 
 // FlushEvents ends a loop iteration for the event log, and starts a new segment with the open tables.
 func (s *Set) FlushEvents() {
-	if !s.options.Events.Flush() {
+	if s.roundCount++; !s.options.Events.Flush() {
 		return
 	}
 	for _, r := range s.replicas {

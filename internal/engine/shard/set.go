@@ -6,7 +6,6 @@ import (
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/credit"
@@ -35,10 +34,10 @@ type Set struct {
 	dirty    []*replica
 	// recorders outlive their replicas, so that a node that has lost its replica can still report its aborts.
 	recorders map[model.ShardID]*recorder
-	// workingSets is indexed by shard, and is empty for one without a table.
-	workingSets [][]prefetch.Region
-	// lastShard got the previous message. Within its batch of bulk messages, its working set stays in the CPU cache.
-	lastShard model.ShardID
+	// workingSets is indexed by shard.
+	workingSets []workingSet
+	// roundCount counts the calls of FlushEvents.
+	roundCount uint64
 	// nextWitnessCheck is the earliest time at which an intent makes the tables check their lists of witnesses.
 	nextWitnessCheck time.Duration
 	sweepTimer       *timers.Timer
@@ -62,7 +61,7 @@ func NewSet(options Options) *Set {
 	s := &Set{
 		options: options, events: events, replicas: make([]*replica, options.Cluster.ShardCount),
 		recorders:     map[model.ShardID]*recorder{},
-		workingSets:   make([][]prefetch.Region, options.Cluster.ShardCount),
+		workingSets:   make([]workingSet, options.Cluster.ShardCount),
 		largeReleases: releaseQueue{context: options.Context},
 		coordinators:  liveness.NewMonitor(options.Context),
 		creditQueue:   credit.NewQueue(options.Context),

@@ -6,7 +6,6 @@ import (
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/locktable"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -160,7 +159,7 @@ type txnRegistry struct {
 }
 
 // find returns nil if the table has no such transaction.
-func (r *txnRegistry) find(id model.TxnID) *transaction { return prefetch.LoadObject(r.byID.Get(id)) }
+func (r *txnRegistry) find(id model.TxnID) *transaction { return r.byID.Get(id) }
 
 // findWait returns nil unless the request id is queued.
 func (r *txnRegistry) findWait(id model.WaitID) *lockRequest {

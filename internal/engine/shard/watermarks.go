@@ -23,31 +23,29 @@ func getLoopID(coordinator uint32) uint32 {
 	return model.MakeCoordinatorID(node, int(loopIndex), 0)
 }
 
-// getWatermark returns a copy, which is zero except for its LoopID if the loop of coordinator has none.
-func (w *watermarks) getWatermark(coordinator uint32) stored.Watermark {
+// ensureWatermark returns that of the loop of coordinator, which it adds if necessary.
+func (w *watermarks) ensureWatermark(coordinator uint32) *stored.Watermark {
 	loopID := getLoopID(coordinator)
-	watermark := w.byLoop.Get(loopID)
+	watermark := w.byLoop.Ensure(loopID)
 	watermark.LoopID = loopID
 	return watermark
 }
 
 // observeSerial notes a message of coordinator. It returns the highest serial among the previous ones.
 func (w *watermarks) observeSerial(coordinator uint32, serial wire.Serial) (previous wire.Serial) {
-	watermark := w.getWatermark(coordinator)
+	watermark := w.ensureWatermark(coordinator)
 	previous = wire.Serial(watermark.HighestSerial)
 	watermark.HighestSerial = uint64(max(previous, serial))
-	w.byLoop.Set(watermark.LoopID, watermark)
 	return previous
 }
 
 func (w *watermarks) recordRevocation(txn *transaction) {
-	watermark := w.getWatermark(getCoordinator(txn))
+	watermark := w.ensureWatermark(getCoordinator(txn))
 	watermark.HighestRevokedToken = max(watermark.HighestRevokedToken, txn.State.token)
-	w.byLoop.Set(watermark.LoopID, watermark)
 }
 
 func (w *watermarks) mayBeRevoked(coordinator uint32, token uint64) bool {
-	return token <= w.getWatermark(coordinator).HighestRevokedToken
+	return token <= w.byLoop.Get(getLoopID(coordinator)).HighestRevokedToken
 }
 
 func (w *watermarks) makeImages() (images []stored.Watermark) {

@@ -5,10 +5,30 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/prefetch"
-	"github.com/edgechase/edgechase/internal/engine/shard/stored"
-	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
 )
+
+// workingSet locates the state of one table. It is zero for a shard without one.
+type workingSet struct {
+	table   *table
+	rows    storage.Prefetcher
+	regions []prefetch.Region
+	// loadRound is the Set.roundCount of the last prefetch. The regions stay in the processor's cache for a round.
+	loadRound uint64
+}
+
+func makeWorkingSet(t *table) workingSet {
+	return workingSet{table: t, rows: storage.GetPrefetcher(t.replica.rows), regions: t.listWorkingSet()}
+}
+
+func (s *Set) loadWorkingSet(shard model.ShardID) *workingSet {
+	set := &s.workingSets[shard]
+	if set.loadRound != s.roundCount {
+		set.loadRound = s.roundCount
+		prefetch.LoadRegions(set.regions)
+	}
+	return set
+}
 
 // listWorkingSet returns the objects that an uncontended lock or commit request reads.
 func (t *table) listWorkingSet() []prefetch.Region {
@@ -21,32 +41,4 @@ func (t *table) listWorkingSet() []prefetch.Region {
 		prefetch.MakeRegion(t.primary), prefetch.MakeRegion(t.releaser), prefetch.MakeRegion(t.noWait),
 		prefetch.MakeDynamicRegion(reflect.ValueOf(t.replica.rows)), prefetch.MakeRegion(t.replica.state.prepared),
 	}
-}
-
-// prefetchRequest overlaps the cache misses of the lookups that request needs.
-func (a *lockAcquirer) prefetchRequest(request *wire.LockRequest) {
-	a.txns.prefetchTxn(request.Wait.Txn, request.Owner)
-	if len(request.Keys) > 0 {
-		a.locks.PrefetchLock(request.Keys[0])
-		storage.PrefetchRows(a.replier.rows, request.Keys)
-	}
-}
-
-func (r *txnRegistry) prefetchTxn(id model.TxnID, owner model.Owner) {
-	r.byID.Prefetch(id)
-	r.watermarks.byLoop.Prefetch(getLoopID(owner.GetCoordinator(id)))
-}
-
-// prefetchWrites does nothing on a follower, whose writes are sequential.
-func (r *replica) prefetchWrites(id model.TxnID, writes []stored.Write) {
-	if r.table == nil {
-		return
-	}
-	r.table.txns.byID.Prefetch(id)
-	keys := r.buffers.prefetchedKeys[:min(len(writes), len(r.buffers.prefetchedKeys))]
-	for index := range keys {
-		keys[index] = writes[index].Key
-	}
-	storage.PrefetchRows(r.rows, keys)
-	clear(keys)
 }

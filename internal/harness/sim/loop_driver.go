@@ -30,6 +30,8 @@ func (d loopDriver) SendFrame(to model.NodeID, lane wire.Lane, frame []byte, _ b
 
 func (d loopDriver) GetNetworkDelay() time.Duration { return d.queueDelay }
 
+func (d loopDriver) Prefetch(envelopes []wire.Envelope) { d.engine.Prefetch(envelopes) }
+
 func (d loopDriver) CanDeliverEarly(envelope wire.Envelope) bool {
 	return d.engine.CanDeliverEarly(envelope)
 }

@@ -252,3 +252,5 @@ func TestFullInboxDoesNotBlockTheControlLane(t *testing.T) {
 	require.Len(t, machines[0].events, 2)
 	require.Equal(t, "heartbeat from 2", machines[0].events[0])
 }
+
+func (*recorder) Prefetch([]wire.Envelope) {}

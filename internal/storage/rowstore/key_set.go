@@ -69,13 +69,21 @@ func (s *keySet) needsScan() bool { return s == nil || s.freeCount.Load() <= 0 }
 
 func computeFingerprint(hash uint64) uint64 { return max(hash>>24&math.MaxUint16, 1) }
 
-// findLocation returns the slot for hash and its content, which is 0 if it is free. The slot is nil if the bucket is full.
-func (s *keySet) findLocation(hash uint64) (slot *atomic.Uint64, location uint64) {
+// findBucket returns nil if the set has no locations.
+func (s *keySet) findBucket(hash uint64) *locationBucket {
 	if len(s.buckets) == 0 {
-		return nil, 0
+		return nil
 	}
 	index, _ := bits.Mul64(hash, uint64(len(s.buckets)))
-	bucket, fingerprint := &s.buckets[index], computeFingerprint(hash)
+	return &s.buckets[index]
+}
+
+// findLocation returns the slot for hash and its content, which is 0 if it is free. The slot is nil if the bucket is full.
+func (s *keySet) findLocation(hash uint64) (slot *atomic.Uint64, location uint64) {
+	bucket, fingerprint := s.findBucket(hash), computeFingerprint(hash)
+	if bucket == nil {
+		return nil, 0
+	}
 	for index := range bucket {
 		if location := bucket[index].Load(); location == 0 || location>>fingerprintShift == fingerprint {
 			return &bucket[index], location

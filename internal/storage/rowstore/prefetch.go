@@ -10,34 +10,36 @@ const maxPrefetchedRows = 8
 
 var _ storage.Prefetcher = (*replica)(nil)
 
-// Prefetch loads the slots of the leading keys, and then starts to load their entries.
-func (r *replica) Prefetch(keys [][]byte) {
-	cache := prefetch.LoadObject(r.cache)
-	if cache == nil || cache.rows.rowCount == 0 {
-		return
-	}
-	prefetch.LoadObject(&r.active.rows)
-	prefetch.LoadSlice(cache.rows.pages)
-	hashes := make([]uint64, 0, maxPrefetchedRows)
-	for _, key := range keys[:min(len(keys), maxPrefetchedRows)] {
-		hash := hashKey(key)
-		hashes = append(hashes, hash)
-		array := cache.rows.getArray(hash)
+func (r *replica) PrefetchSlot(key []byte) (hash uint64) {
+	if r.cache != nil && r.cache.rows.rowCount > 0 {
+		hash = hashKey(key)
+		array := r.cache.rows.getArray(hash)
 		prefetch.LoadObject(&array.slots[array.getHomeIndex(hash)])
 	}
-	for _, hash := range hashes {
-		cache.rows.prefetchRow(hash)
+	return hash
+}
+
+// PrefetchRow loads the cached entry of key, or else the part of the key index that may show it to be absent.
+func (r *replica) PrefetchRow(key []byte, hash uint64) {
+	if r.cache == nil || r.cache.rows.rowCount == 0 || r.cache.rows.prefetchRow(hash) {
+		return
+	}
+	if keys := r.index.Load().findKeySet(key); keys != nil {
+		word, _ := keys.filter.findBits(hash)
+		prefetch.LoadObject(word)
+		prefetch.LoadObject(keys.findBucket(hash))
 	}
 }
 
-func (t *table) prefetchRow(hash uint64) {
+func (t *table) prefetchRow(hash uint64) (isCached bool) {
 	array := t.getArray(hash)
 	for index := array.getHomeIndex(hash); array.slots[index] != 0; index = array.getNextIndex(index) {
 		if slot := array.slots[index]; (slot^hash)&hashMask == 0 {
 			t.prefetchEntry(address(slot))
-			return
+			return true
 		}
 	}
+	return false
 }
 
 func (a *arena) prefetchEntry(entry address) { prefetchHeader(a.getData(entry)) }
