@@ -58,7 +58,7 @@ var rules = [budgetCount]rule{
 	RaftEntries:   {16, 8 << 20, 512 << 20},
 	DirtyRows:     {5, 64 << 20, math.MaxInt32},
 	Requests:      {16, 64 << 20, 256 << 20},
-	UnreadReplies: {8, 64 << 20, 512 << 20},
+	UnreadReplies: {4, 64 << 20, 512 << 20},
 	SnapshotReads: {32, 32 << 20, 128 << 20},
 	LogRecovery:   {4, 64 << 20, 512 << 20},
 }

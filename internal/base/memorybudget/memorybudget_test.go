@@ -12,7 +12,7 @@ func TestBudgetsFollowTheMemory(t *testing.T) {
 	assert.Equal(t, 256<<20, PendingCalls.GetBytes())
 	SetMemory(1<<30, 2)
 	assert.Equal(t, 32<<20, PendingCalls.GetBytes(), "the loops share a sixteenth")
-	assert.Equal(t, 128<<20, UnreadReplies.GetBytes())
+	assert.Equal(t, 256<<20, UnreadReplies.GetBytes())
 	SetMemory(1<<40, 2)
 	for budget := range budgetCount {
 		assert.EqualValues(t, rules[budget].maxBytes, budget.GetBytes())

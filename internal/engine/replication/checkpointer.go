@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/engine/replication/generation"
 	"github.com/edgechase/edgechase/internal/engine/replication/retention"
 )
@@ -8,11 +9,10 @@ import (
 const (
 	// checkpointTicks is the mean interval between the checkpoints of a replica that applies entries.
 	checkpointTicks = 250
-	// checkpointBytes is the mean size of the writes that start a checkpoint earlier.
+	// checkpointBytes is the mean size of the writes that start a checkpoint earlier, unless memory is short.
 	checkpointBytes = 2 << 20
 
-	// Limits on the applied entries that stay in memory for replicas that lag. Older ones move to the retained log.
-	maxNodeLogBytes    = 512 << 20
+	// maxReplicaLogBytes bounds the applied entries that stay in memory for replicas that lag. Older ones move to the retained log.
 	maxReplicaLogBytes = 64 << 20
 	// relocationTicks is the least interval between two relocations of a replica's entries.
 	relocationTicks = 30
@@ -35,7 +35,7 @@ type checkpointer struct {
 
 	// durable is the position of the last durable checkpoint. Only entries through it may leave the disk.
 	durable                    position
-	nextTick, maxDirtyBytes    int
+	nextTick, intervalTicks    int
 	isWriting, hasCheckpointed bool
 	// releasedIndex is the last result of retention.Log.Release.
 	releasedIndex      uint64
@@ -54,11 +54,16 @@ func (c *checkpointer) scheduleNext() {
 	if !c.hasCheckpointed { // Replicas that start together would all defer their work for half an interval, and then overload the disk.
 		tickCount = 1 + c.env.context.Random.IntN(tickCount)
 	}
-	c.nextTick, c.maxDirtyBytes = c.env.tickCount+tickCount, checkpointBytes*tickCount/checkpointTicks
+	c.nextTick, c.intervalTicks = c.env.tickCount+tickCount, tickCount
+}
+
+// computeMaxDirtyBytes keeps the dirty rows of a loop's replicaCount replicas below the store's debt, even if all have their longest interval.
+func (c *checkpointer) computeMaxDirtyBytes(replicaCount int) int {
+	return min(memorybudget.DirtyRows.GetBytes()/2/c.env.context.LoopCount/replicaCount, checkpointBytes) * c.intervalTicks / checkpointTicks
 }
 
 // runRound must not run while a snapshot is installed, which may move durable back.
-func (c *checkpointer) runRound() {
+func (c *checkpointer) runRound(replicaCount int) {
 	reclaimIndex := c.log.state.getReclaimIndex()
 	if !c.applier.hasRows {
 		if reclaimIndex > 0 && c.truncateReleasedEntries() < reclaimIndex {
@@ -76,7 +81,7 @@ func (c *checkpointer) runRound() {
 	case c.isWriting:
 	case c.durable.Index < c.log.state.truncated.Index && c.log.applied.Index >= c.log.state.truncated.Index:
 		c.startCheckpoint() // A repair has installed rows that the log on disk does not continue.
-	case c.env.tickCount >= c.nextTick, c.applier.rows.GetDirtyBytes() >= c.maxDirtyBytes:
+	case c.env.tickCount >= c.nextTick, c.applier.rows.GetDirtyBytes() >= c.computeMaxDirtyBytes(replicaCount):
 		c.startCheckpoint()
 	case reclaimIndex > c.durable.Index && c.env.syncs.store.GetDebt() <= c.env.syncs.log.GetDebt():
 		// One segment holds entries of all replicas. If all began at once, that backlog would stop the writers while the log still has room.

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/health"
@@ -235,7 +236,7 @@ func (h *Host) runTick() {
 	for index := h.env.tickCount % checkpointRoundTicks; index < len(h.replicas.open); index += checkpointRoundTicks {
 		switch r := h.replicas.open[index]; r.phase {
 		case replicaRunning:
-			r.checkpointer.runRound()
+			r.checkpointer.runRound(len(h.replicas.open))
 		case replicaQuerying:
 			r.checkpointer.relocateEntries()
 		case replicaInstalling, replicaStopped, replicaClosed:
@@ -265,7 +266,7 @@ func (h *Host) startHandovers() {
 }
 
 func (h *Host) computeMaxMemoryLogBytes() int {
-	loopBytes, usedBytes := maxNodeLogBytes/h.env.context.LoopCount, 0
+	loopBytes, usedBytes := memorybudget.RaftEntries.GetBytes()/h.env.context.LoopCount, 0
 	for _, r := range h.replicas.open {
 		usedBytes += r.log.memory.sizeBytes
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
@@ -78,7 +79,7 @@ func TestShardWithoutAnyRowsKeepsAndRelocatesAllEntries(t *testing.T) {
 	c.restartAfter(deleteRows, 1, 2, 3)
 	for _, node := range c.nodes {
 		// The share of memory is below the size of the recovered entries.
-		node.context.LoopCount = maxNodeLogBytes / 1024
+		node.context.LoopCount = memorybudget.RaftEntries.GetBytes() / 1024
 	}
 	c.runFor(5 * time.Second)
 	for _, node := range c.nodes {

@@ -1,6 +1,7 @@
 package rowstore
 
 import (
+	"bytes"
 	"fmt"
 	"strconv"
 	"testing"
@@ -66,6 +67,30 @@ func TestBusyShardTakesTheWholeCacheButNotRowsThatAreRead(t *testing.T) {
 		require.LessOrEqual(t, budget.usedBytes.Load(), budget.maxBytes.Load())
 	}
 	require.Greater(t, int64(busy.(*replica).cache.getMemoryBytes()), budget.maxBytes.Load()*9/10)
+}
+
+func TestLargeValueIsCachedOnlyAfterARead(t *testing.T) {
+	t.Parallel()
+	store := openTestStore(t, makeOptions(t), vfs.NewMem())
+	opened, _ := store.OpenReplica(0)
+	writeRow := func(content byte) model.Value {
+		value := model.Value{Data: bytes.Repeat([]byte{content}, minWriteAroundBytes), Exists: true}
+		opened.Write([]byte("large"), value)
+		dirty, _ := opened.ReadCached("large")
+		require.Equal(t, value, dirty)
+		store.commitVersion(opened, int(content))
+		return value
+	}
+	opened.ReadCached("large")
+	first := writeRow(1)
+	require.Less(t, store.shared.GetCacheBytes(), int64(minWriteAroundBytes))
+	require.Equal(t, first, store.ReadRow(opened, "large"))
+
+	second := writeRow(2)
+	cached, isCached := opened.ReadCached("large")
+	require.True(t, isCached)
+	require.Equal(t, second, cached)
+	require.NoError(t, store.shared.Close())
 }
 
 func TestBlockCacheGrowsWithTheTablesAtTheExpenseOfRows(t *testing.T) {

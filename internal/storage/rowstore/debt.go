@@ -20,8 +20,9 @@ const (
 )
 
 func (h *handle) GetDebt() float64 {
-	normalBytes := h.store.getNormalBacklogBytes()
+	normalBytes, maxDirtyBytes := h.store.getNormalBacklogBytes(), int64(memorybudget.DirtyRows.GetBytes())
 	return max(storage.ComputeDebt(h.store.checkpointBacklogBytes.Load(), normalBytes, 2*normalBytes),
+		storage.ComputeDebt(h.store.dirtyBytes.Load(), maxDirtyBytes/4*3, maxDirtyBytes/4*5),
 		storage.ComputeDebt(h.store.levelZeroDepth.Load(), normalLevelZeroDepth, maxLevelZeroDepth))
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
 	"github.com/edgechase/edgechase/internal/storage/storagetest"
@@ -28,6 +29,9 @@ func TestDebtFollowsTheCheckpointBacklog(t *testing.T) {
 	require.InDelta(t, 0.5, store.GetDebt(), 0)
 	store.shared.checkpointBacklogBytes.Store(4 * normalBytes)
 	require.InDelta(t, 1, store.GetDebt(), 0)
+	store.shared.checkpointBacklogBytes.Store(0)
+	store.shared.dirtyBytes.Store(int64(memorybudget.DirtyRows.GetBytes()))
+	require.InDelta(t, 0.5, store.GetDebt(), 0.01)
 	require.NoError(t, store.shared.Close())
 }
 
@@ -73,7 +77,9 @@ func TestWritesBehindACheckpointAreBacklog(t *testing.T) {
 			opened.Write([]byte("second"), value)
 		})
 		require.EqualValues(t, opened.GetDirtyBytes(), store.shared.checkpointBacklogBytes.Load())
+		require.EqualValues(t, opened.GetDirtyBytes(), store.shared.dirtyBytes.Load())
 		finish()
+		require.Zero(t, store.shared.dirtyBytes.Load())
 		require.Zero(t, store.shared.checkpointBacklogBytes.Load())
 	}
 }
