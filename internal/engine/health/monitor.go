@@ -26,6 +26,9 @@ type monitor struct {
 	linkRunCount int
 	// laggingTicks counts the recent ticks with Lag over its limit, minus the others.
 	laggingTicks int
+	// peakLag is the highest lag since this node has lagged alone beside a congestion. Admission lowers the rate to that of the node, which hides its lag.
+	// A full link has its own signal.
+	peakLag time.Duration
 	// reports has those of peers.listReporters, as of the current tick.
 	reports []*report
 }
@@ -36,7 +39,7 @@ func newMonitor(options *Options) *monitor {
 	m.local = localNode{nextTickTime: context.Now(), raftPeersByLoop: make([][]model.NodeID, context.LoopCount), logBytes: options.GetLogBytes()}
 	m.local.lateness.context = context
 	m.permit, m.registry = permitClient{context: context, cluster: options.Cluster}, permitRegistry{cluster: options.Cluster}
-	m.link = benchmark{context: context, resultCount: linkResultCount, getCPUWait: m.getCPUWait, getUsualLatency: m.getUsualRoundTrip, transferBytes: m.echo.transferBytes}
+	m.link = benchmark{context: context, resultCount: linkResultCount, getCPUWait: m.getCPUWait, getUsualLatency: func() time.Duration { return m.getUsualDelay(RoundTrip) }, transferBytes: m.echo.transferBytes}
 	m.disk = benchmark{context: context, resultCount: diskResultCount, getCPUWait: m.getCPUWait, transferBytes: func(_ model.NodeID, byteCount int, done func()) {
 		options.WriteScratchFile(byteCount, done)
 	}}
@@ -70,7 +73,7 @@ func (m *monitor) updateStatus() {
 		own[LinkBandwidth] = m.link.getMaxDuration()
 	}
 	if m.updateLagPersistence() {
-		own[Lag] = m.local.lags.median
+		own[Lag] = m.peakLag
 	}
 	var scores [SignalCount]uint32
 	for signal := range SignalCount {
@@ -100,7 +103,11 @@ func (m *monitor) updateStatus() {
 // A lag that delays no transaction, such as that of a node that has just returned, is harmless.
 func (m *monitor) updateLagPersistence() bool {
 	const minLaggingTicks = 2 * ticksPerSecond
-	if computeScore(Lag, m.local.lags.median, m.local.throughput, m.reports) > limitPercent {
+	lag := m.local.lags.median
+	if m.verdict.status.Level != Healthy || !m.seesCongestion() || m.local.linkLimitedTicks > 0 || lag <= slowRatio*m.getUsualDelay(Lag) {
+		m.peakLag = 0
+	}
+	if m.peakLag = max(m.peakLag, lag); computeScore(Lag, m.peakLag, m.local.throughput, m.reports) > limitPercent {
 		m.laggingTicks = min(m.laggingTicks+1, 2*minLaggingTicks)
 	} else {
 		m.laggingTicks = max(m.laggingTicks-1, 0)
@@ -120,7 +127,7 @@ func (m *monitor) publishLevel() {
 
 // publishRoundTrip requires that the peers measure the same among themselves, because one slow node must cause no further messages.
 func (m *monitor) publishRoundTrip() {
-	roundTrip, wasSlow := min(m.peers.getRecentRoundTrip(), m.getUsualRoundTrip()), m.hasSlowRoundTrip
+	roundTrip, wasSlow := min(m.peers.getRecentRoundTrip(), m.getUsualDelay(RoundTrip)), m.hasSlowRoundTrip
 	if m.hasSlowRoundTrip = roundTrip >= margins[RoundTrip]; m.hasSlowRoundTrip || wasSlow {
 		context := m.options.Context
 		context.SendOnLane(context.Node, wire.LaneControl, wire.RouteAllLoops, &roundTripUpdate{roundTrip})
@@ -256,14 +263,14 @@ func (m *monitor) getCPUWait(target model.NodeID) time.Duration {
 	return cpuWait
 }
 
-// getUsualRoundTrip returns the upper quartile that most reporters have with their other peers, or 0.
-func (m *monitor) getUsualRoundTrip() time.Duration {
-	roundTrips := make([]time.Duration, 0, len(m.reports))
+// getUsualDelay returns the reference for signal that most reporters reach, or 0.
+func (m *monitor) getUsualDelay(signal Signal) time.Duration {
+	references := make([]time.Duration, 0, len(m.reports))
 	for _, r := range m.reports {
-		roundTrips = append(roundTrips, r.References[RoundTrip])
+		references = append(references, r.References[signal])
 	}
-	if len(roundTrips) == 0 {
+	if len(references) == 0 {
 		return 0
 	}
-	return findLowerMedian(roundTrips)
+	return findLowerMedian(references)
 }

@@ -86,12 +86,13 @@ func computeScore(signal Signal, ownDelay time.Duration, own throughput, reports
 }
 
 // isComparable reports whether other is at least three quarters of own, in the work that affects signal.
+// No work counts for Lag: a node that lags writes its backlog at full speed, while its peers write only what it permits.
 func isComparable(signal Signal, own, other throughput) bool {
 	if (signal == CPUWait || signal == RoundTrip) && own.hasManyMoreFrames(other) {
 		return false
 	}
 	ownBytes, otherBytes := own.getBytes(signal), other.getBytes(signal)
-	return signal == Flapping || ownBytes-otherBytes <= max(ownBytes/4, minBusyBytes)
+	return signal == Flapping || signal == Lag || ownBytes-otherBytes <= max(ownBytes/4, minBusyBytes)
 }
 
 // isSurging reports whether a node sends a quarter more frames than usual, and many more than half of its reporters.

@@ -13,14 +13,24 @@ import (
 )
 
 // startFastLagTest has so many bytes that a disk or link can limit them without exceeding the margin of a bandwidth.
-func startFastLagTest(t *testing.T) *lagTest {
+func startFastLagTest(t *testing.T, arguments ...string) *lagTest {
 	t.Parallel()
-	return startLagTest(t, "--row-bytes 120000 --disk-kib-s 400000")
+	return startLagTest(t, append(arguments, "--row-bytes 120000 --disk-kib-s 400000")...)
 }
 
 func (l *lagTest) requireAvoidanceForLag(t *testing.T, slow *node) {
 	require.True(t, l.pollUntil(5*time.Second, slow.loops[0].engine.IsAvoided))
 	require.Equal(t, health.Lag, getHealth(slow).Reason)
+}
+
+func TestLaggingNodeIsAvoidedAlthoughItWritesMoreThanItsPeers(t *testing.T) {
+	for _, seed := range []string{"2", "7", "8"} {
+		t.Run(seed, func(t *testing.T) {
+			test := startFastLagTest(t, "--seed", seed)
+			test.nodes[0].resources.disk.device.bytesPerSecond = 32 << 20
+			test.requireAvoidanceForLag(t, test.nodes[0])
+		})
+	}
 }
 
 func TestLaggingNodeIsAvoidedUntilItHasCaughtUp(t *testing.T) {
