@@ -18,6 +18,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/routing"
 	"github.com/edgechase/edgechase/internal/engine/shard"
 	"github.com/edgechase/edgechase/internal/engine/snapshot"
+	"github.com/edgechase/edgechase/internal/engine/unary"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
@@ -55,6 +56,7 @@ type Engine struct {
 	shards      *shard.Set
 	replication *replication.Host
 	snapshots   *snapshot.Driver
+	unary       *unary.Runner
 	clockSync   *clockSync
 	health      *health.Agent
 	healthLevel health.Level
@@ -93,6 +95,7 @@ func New(options Options) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("restore replicas of event loop %d: %w", context.LoopIndex, err)
 	}
+	e.unary = unary.StartRunner(e.coordinator, e.shards)
 	e.clockSync = startClockSync(options, e.replication)
 	e.startHealthAgent(options, events)
 	e.balancer = balancer.StartAgent(balancer.Options{Context: context, Cluster: cluster, Replicas: e.replication, Tables: e.shards})
@@ -120,6 +123,7 @@ func (e *Engine) startHealthAgent(options Options, events *eventLogMonitor) {
 func (e *Engine) SetDraining(isDraining bool) {
 	e.replication.SetDraining(isDraining)
 	e.coordinator.SetDraining(isDraining)
+	e.unary.SetDraining(isDraining)
 }
 
 // IsAvoided reports whether this node has the level health.Avoided.
@@ -230,6 +234,9 @@ func (e *Engine) Coordinator() *coordinator.Coordinator { return e.coordinator }
 
 // Snapshots returns the loop's driver of snapshots and restores.
 func (e *Engine) Snapshots() *snapshot.Driver { return e.snapshots }
+
+// UnaryCalls returns the loop's runner of StoreService.RunSteps.
+func (e *Engine) UnaryCalls() *unary.Runner { return e.unary }
 
 // Shards returns the loop's shard replicas.
 func (e *Engine) Shards() *shard.Set { return e.shards }

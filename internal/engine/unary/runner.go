@@ -21,7 +21,8 @@ const (
 	firstBackoff = time.Millisecond
 	maxDoublings = 7
 
-	drainingDetail = "the node is stopping"
+	// DrainingDetail is the Result.Detail of a call that a draining node has sent away.
+	DrainingDetail = "the node is stopping"
 	isolatedDetail = "the node hears no other node"
 )
 
@@ -72,7 +73,7 @@ func StartRunner(owner *coordinator.Coordinator, shards Shards) *Runner {
 func (r *Runner) StartCall(call *Call) {
 	switch {
 	case r.isDraining:
-		call.Done(Result{Outcome: model.OutcomeUnavailable, Detail: drainingDetail})
+		call.Done(Result{Outcome: model.OutcomeUnavailable, Detail: DrainingDetail})
 		return
 	case r.coordinator.IsIsolated():
 		call.Done(Result{Outcome: model.OutcomeUnavailable, Detail: isolatedDetail})
@@ -93,10 +94,11 @@ func (r *Runner) StartCall(call *Call) {
 // CancelCall ends a started call, unless it has ended or begun to commit.
 func (r *Runner) CancelCall(call *Call) { r.abandonCall(call, Result{Outcome: model.OutcomeCanceled}) }
 
-// StartDrain sends current and later callers to other nodes.
-func (r *Runner) StartDrain() {
-	r.isDraining = true
-	r.abandonCalls(drainingDetail)
+// SetDraining sends current and later callers to other nodes.
+func (r *Runner) SetDraining(isDraining bool) {
+	if r.isDraining = isDraining; isDraining {
+		r.abandonCalls(DrainingDetail)
+	}
 }
 
 func (r *Runner) abandonCalls(detail string) {

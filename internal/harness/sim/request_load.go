@@ -21,7 +21,6 @@ var (
 // requestLoad is the callers of the unary RunSteps. Like a generated stub, they know only how to send a request again.
 type requestLoad struct {
 	*world
-	runners  map[*eventLoop]*unary.Runner
 	accounts []string
 	requests []*unaryRequest
 }
@@ -32,10 +31,6 @@ type unaryRequest struct {
 	startTime int64
 	results   []*pb.RunStepsResponse
 	onResult  func() // follows the first
-}
-
-func newRequestLoad(w *world) *requestLoad {
-	return &requestLoad{world: w, runners: map[*eventLoop]*unary.Runner{}}
 }
 
 func (l *requestLoad) startCallers(endTime time.Duration) {
@@ -129,31 +124,27 @@ func (l *requestLoad) sendCall(source *pb.RunStepsRequest, target *node, handleR
 			l.schedule(latency, func() { handleResult(result, isCanceled) })
 		}
 	}}
-	loop.postAfter(latency, func() { l.getRunner(loop).StartCall(call) })
+	runner := loop.engine.UnaryCalls()
+	runner.ObserveAttempt = l.observeAttempt
+	loop.postAfter(latency, func() { runner.StartCall(call) })
 	return func() {
 		isCanceled = true
-		loop.postAfter(latency, func() { l.getRunner(loop).CancelCall(call) })
+		loop.postAfter(latency, func() { runner.CancelCall(call) })
 	}
 }
 
-// getRunner must run on loop.
-func (l *requestLoad) getRunner(loop *eventLoop) *unary.Runner {
-	if l.runners[loop] == nil {
-		l.runners[loop] = unary.StartRunner(loop.engine.Coordinator(), loop.engine.Shards())
-		l.runners[loop].ObserveAttempt = func(reply *pb.Reply) {
-			l.coverage.incrementIf(reply.GetOutcome() == pb.Outcome_OUTCOME_DEADLOCK, counterUnaryDeadlocks)
-			l.coverage.incrementIf(isFaultOutcome(model.Outcome(reply.GetOutcome())), counterUnaryFaults)
-			if reply.GetOutcome() == pb.Outcome_OUTCOME_LOCK_LOST && (l.plan.mode == ModeHealthy || l.plan.mode == ModePlanned) {
-				l.reportViolation(verify.P9, "unary attempt %s ended as LOCK_LOST without a fault", reply.GetTxnId())
-			}
-		}
+func (l *requestLoad) observeAttempt(reply *pb.Reply) {
+	l.coverage.incrementIf(reply.GetOutcome() == pb.Outcome_OUTCOME_DEADLOCK, counterUnaryDeadlocks)
+	l.coverage.incrementIf(isFaultOutcome(model.Outcome(reply.GetOutcome())), counterUnaryFaults)
+	if reply.GetOutcome() == pb.Outcome_OUTCOME_LOCK_LOST && (l.plan.mode == ModeHealthy || l.plan.mode == ModePlanned) {
+		l.reportViolation(verify.P9, "unary attempt %s ended as LOCK_LOST without a fault", reply.GetTxnId())
 	}
-	return l.runners[loop]
 }
 
 func (l *requestLoad) checkFailure(request *unaryRequest, result unary.Result, isCanceled bool) {
 	isExpected := result.Outcome == model.OutcomeOverloaded || result.Outcome == model.OutcomeCanceled && isCanceled ||
-		isFaultOutcome(result.Outcome) && l.plan.mode != ModeHealthy && l.plan.mode != ModePlanned
+		isFaultOutcome(result.Outcome) && l.plan.mode != ModeHealthy && l.plan.mode != ModePlanned ||
+		result.Detail == unary.DrainingDetail && l.plan.mode == ModePlanned
 	if !isExpected {
 		l.reportViolation(verify.P9, "request %q ended as %s: %s", request.source.GetIdempotencyKey(), result.Outcome, result.Detail)
 	}

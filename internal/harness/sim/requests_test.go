@@ -21,9 +21,7 @@ func (l *requestLoad) addWithdrawal(idempotencyKey string, amount int64) *unaryR
 
 func (s *script) newRequestLoad() *requestLoad {
 	s.waitUntil("the coordinator to accept clients", s.getNode(coordinatorNode).acceptsClients)
-	l := newRequestLoad(s.world)
-	l.accounts = []string{"{0}account"}
-	return l
+	return &requestLoad{world: s.world, accounts: []string{"{0}account"}}
 }
 
 func (s *script) runRequest(l *requestLoad, request *unaryRequest) {
@@ -101,7 +99,7 @@ func runExpiry(s *script) {
 	l := s.newRequestLoad()
 	for loop := range s.listLoops {
 		loop.engine.Coordinator().Cluster.Limits.RequestRetention = retention
-		loop.post(func() { l.getRunner(loop) })
+		loop.post(func() { unary.StartRunner(loop.engine.Coordinator(), loop.engine.Shards()) }) // It expires records with that retention.
 	}
 	startTime := s.now
 	for index := range requestCount {

@@ -116,7 +116,7 @@ func (w *world) runAllPhases() {
 	}
 	endTime := w.now + w.plan.duration
 	w.startWorkload(endTime)
-	requests := newRequestLoad(w)
+	requests := &requestLoad{world: w}
 	if w.plan.features.contains(featureIdempotentCalls) {
 		requests.startCallers(endTime)
 	}

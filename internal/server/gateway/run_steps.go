@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -19,48 +18,20 @@ import (
 // maxUnaryCalls bounds a node's pending calls of RunSteps, each of which has a goroutine and up to maxUnchargedBytes.
 const maxUnaryCalls = 16 * maxStreamsPerConnection
 
-// unaryCalls passes the calls of RunSteps to the event loops.
-type unaryCalls struct {
-	loops []Loop
-	// runners has that of each loop, which only that loop may use.
-	runners      []*unary.Runner
-	shardCount   int
-	pendingCount atomic.Int64
-	stopped      <-chan struct{}
-}
-
-func (u *unaryCalls) start(options *Options, stopped <-chan struct{}) {
-	u.loops, u.runners, u.shardCount, u.stopped = options.Loops, make([]*unary.Runner, len(options.Loops)), options.ShardCount, stopped
-	for index, loop := range u.loops {
-		loop.Post(func() { u.runners[index] = unary.StartRunner(loop.Coordinator(), loop.Shards()) })
-	}
-}
-
-func (u *unaryCalls) startDrain() {
-	for index, loop := range u.loops {
-		loop.Post(func() { u.runners[index].StartDrain() })
-	}
-}
-
-// RunSteps runs one transaction.
-func (s *storeService) RunSteps(ctx context.Context, request *pb.RunStepsRequest) (*pb.RunStepsResponse, error) {
-	return s.unaryCalls.runCall(ctx, request)
-}
-
-// runCall uses the event loop that has this node's replica of the call's primary, if there is one.
-func (u *unaryCalls) runCall(ctx context.Context, source *pb.RunStepsRequest) (*pb.RunStepsResponse, error) {
+// RunSteps runs one transaction, on the event loop that would have this node's replica of its primary.
+func (s *storeService) RunSteps(ctx context.Context, source *pb.RunStepsRequest) (*pb.RunStepsResponse, error) {
 	request, err := unary.ParseRequest(source)
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	defer u.pendingCount.Add(-1)
-	if u.pendingCount.Add(1) > maxUnaryCalls {
+	defer s.unaryCallCount.Add(-1)
+	if s.unaryCallCount.Add(1) > maxUnaryCalls {
 		return nil, status.Errorf(codes.ResourceExhausted, "the node has %d pending calls of RunSteps, the limit; retry after a backoff", maxUnaryCalls)
 	}
 	results := make(chan unary.Result, 1)
 	call := &unary.Call{Request: request, Done: func(result unary.Result) { results <- result }}
-	loopIndex := u.loops[0].Coordinator().Context.FindLoop(wire.Route(model.FindShard(string(request.RoutingKey), u.shardCount)))
-	loop := u.loops[loopIndex]
+	shard := model.FindShard(string(request.RoutingKey), s.options.ShardCount)
+	loop := s.options.Loops[s.options.Loops[0].Coordinator().Context.FindLoop(wire.Route(shard))]
 	loop.Post(func() {
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 			call.Timeout = time.Until(deadline)
@@ -68,7 +39,7 @@ func (u *unaryCalls) runCall(ctx context.Context, source *pb.RunStepsRequest) (*
 		if ctx.Err() != nil {
 			call.Done(unary.Result{Outcome: model.OutcomeCanceled})
 		} else {
-			u.runners[loopIndex].StartCall(call)
+			loop.UnaryCalls().StartCall(call)
 		}
 	})
 	select {
@@ -77,10 +48,10 @@ func (u *unaryCalls) runCall(ctx context.Context, source *pb.RunStepsRequest) (*
 			return result.Response, convertUnaryFailure(result)
 		}
 	case <-ctx.Done():
-		loop.Post(func() { u.runners[loopIndex].CancelCall(call) })
+		loop.Post(func() { loop.UnaryCalls().CancelCall(call) })
 		select { // The request stays charged to its budgets while the loop has it.
 		case <-results:
-		case <-u.stopped:
+		case <-s.stopped:
 		}
 	}
 	return nil, status.FromContextError(ctx.Err()).Err()

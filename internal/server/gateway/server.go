@@ -23,8 +23,8 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
-	"github.com/edgechase/edgechase/internal/engine/shard"
 	"github.com/edgechase/edgechase/internal/engine/snapshot"
+	"github.com/edgechase/edgechase/internal/engine/unary"
 )
 
 const (
@@ -57,8 +57,8 @@ type Loop interface {
 	Coordinator() *coordinator.Coordinator
 	// Snapshots returns the loop's driver of snapshots and restores.
 	Snapshots() *snapshot.Driver
-	// Shards returns the loop's shard replicas.
-	Shards() *shard.Set
+	// UnaryCalls returns the loop's runner of RunSteps.
+	UnaryCalls() *unary.Runner
 	// GetServingShards returns the shards that the loop leads.
 	GetServingShards() []model.ShardID
 	// IsAvoided reports whether clients are to leave the node because it is slow.
@@ -108,7 +108,7 @@ func NewServer(options Options) *Server {
 		},
 	}
 	server.lifetime, server.cancel = context.WithCancel(context.Background())
-	server.service.unaryCalls.start(&options, server.lifetime.Done())
+	server.service.stopped = server.lifetime.Done()
 	credits := newReadCredits()
 	serverOptions := append(makeServerOptions(options.SessionTimeout), grpc.ChainUnaryInterceptor(restrictReaders, credits.interceptCall))
 	if options.TLS != nil {
@@ -165,7 +165,6 @@ func (s *Server) GetUnreadBytes() int64 { return s.service.budget.chargedBytes.L
 func (s *Server) Drain(ctx context.Context) error {
 	s.health.Shutdown()
 	s.service.sessions.startDrain()
-	s.service.unaryCalls.startDrain()
 	ticker := time.NewTicker(drainPollInterval)
 	defer ticker.Stop()
 	// The second poll without transactions gives the last replies time to be written.

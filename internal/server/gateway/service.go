@@ -27,9 +27,10 @@ type storeService struct {
 	sessionSlots  *semaphore.Weighted
 	servingShards [model.MaxLoopCount]servingShardCache
 	// isStopping tells the sessions that the node, not their client, has ended them.
-	isStopping    atomic.Bool
-	lastSessionID atomic.Uint64
-	unaryCalls    unaryCalls
+	isStopping     atomic.Bool
+	lastSessionID  atomic.Uint64
+	unaryCallCount atomic.Int64
+	stopped        <-chan struct{}
 }
 
 // computeSessionLimit lets the receive windows of all sessions and their bulk streams take half of memoryBytes.
