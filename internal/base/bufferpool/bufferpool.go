@@ -32,6 +32,9 @@ func findClass(byteCount int) int {
 	return shift<<subclassBits + byteCount>>shift
 }
 
+// findFittingClass returns the smallest class whose buffers have at least byteCount bytes.
+func findFittingClass(byteCount int) int { return findClass(max(byteCount, minPooledBytes)-1) + 1 }
+
 func computeClassBytes(class int) int {
 	const subclassCount = 1 << subclassBits
 	return (subclassCount + class%subclassCount) << (class/subclassCount - 1)
@@ -39,7 +42,7 @@ func computeClassBytes(class int) int {
 
 // Allocate returns byteCount bytes of arbitrary content.
 func Allocate(byteCount int) []byte {
-	class := findClass(max(byteCount, minPooledBytes)-1) + 1
+	class := findFittingClass(byteCount)
 	if start, isReused := pools[class].Get().(*byte); isReused {
 		return unsafe.Slice(start, computeClassBytes(class))[:byteCount]
 	}
@@ -79,13 +82,17 @@ func Reset(buffer []byte, maxRetainedBytes int) []byte {
 
 // Release passes the whole capacity of buffer to the pool. The caller must keep no reference to it.
 func Release(buffer []byte) {
-	if cap(buffer) < minPooledBytes {
-		return
+	if cap(buffer) >= minPooledBytes {
+		pools[findClass(cap(buffer))].Put(retireBuffer(buffer))
 	}
+}
+
+// retireBuffer returns the first byte of buffer, which is no longer in use.
+func retireBuffer(buffer []byte) *byte {
 	if isPoisoning {
 		poisonBuffer(buffer[:cap(buffer)])
 	}
-	pools[findClass(cap(buffer))].Put(unsafe.SliceData(buffer))
+	return unsafe.SliceData(buffer)
 }
 
 func poisonBuffer(buffer []byte) {

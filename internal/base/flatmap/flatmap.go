@@ -121,11 +121,11 @@ func (m *Map[K, V]) Delete(key K) {
 	}
 }
 
-// DeleteHashed is Delete for a key with hash. The Map must not be empty.
-func (m *Map[K, V]) DeleteHashed(hash uint64, key K) {
+// DeleteHashed is Delete for a key with hash, and returns its value or the zero value. The Map must not be empty.
+func (m *Map[K, V]) DeleteHashed(hash uint64, key K) (value V) {
 	emptyIndex, mask := m.findSlot(hash, key), uint64(len(m.slots)-1)
-	if m.slots[emptyIndex].hash == 0 {
-		return
+	if value = m.slots[emptyIndex].value; m.slots[emptyIndex].hash == 0 {
+		return value
 	}
 	// Each later entry whose probe sequence crosses the empty slot moves into it.
 	for index := (emptyIndex + 1) & mask; m.slots[index].hash != 0; index = (index + 1) & mask {
@@ -138,6 +138,7 @@ func (m *Map[K, V]) DeleteHashed(hash uint64, key K) {
 	if len(m.slots) > max(maxSlotsPerEntry*m.entryCount, maxIdleSlotCount) {
 		m.resizeSlots(len(m.slots) / 2)
 	}
+	return value
 }
 
 // Keys yields the keys in an order that differs between processes. The Map must not change meanwhile.

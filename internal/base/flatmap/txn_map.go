@@ -50,10 +50,14 @@ func (m *TxnMap[K, V]) Prefetch(key K) { m.entries.PrefetchHashed(hashTxnID(txnI
 func (m *TxnMap[K, V]) Set(key K, value V) { m.entries.SetHashed(hashTxnID(txnID(key)), key, value) }
 
 // Delete is Map.Delete.
-func (m *TxnMap[K, V]) Delete(key K) {
-	if m.Len() > 0 {
-		m.entries.DeleteHashed(hashTxnID(txnID(key)), key)
+func (m *TxnMap[K, V]) Delete(key K) { m.Take(key) }
+
+// Take is Get followed by Delete.
+func (m *TxnMap[K, V]) Take(key K) (value V) {
+	if m.Len() == 0 {
+		return value
 	}
+	return m.entries.DeleteHashed(hashTxnID(txnID(key)), key)
 }
 
 // Keys is Map.Keys.

@@ -9,6 +9,7 @@ import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/begincredit"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -25,10 +26,14 @@ type admitter struct {
 	limiters *admission.Controller[*transaction]
 	cpu      admission.CPUMarker
 	report   pb.AdmissionReport // a reused buffer
+	// deferred has one transaction for each pending call of startNext, which is startNextDeferredTxn.
+	deferred  []*transaction
+	startNext func()
 }
 
 func newAdmitter(locks *lockDriver) *admitter {
 	a := &admitter{context: locks.context, routes: locks.routes, txns: locks.txns, locks: locks}
+	a.startNext = a.startNextDeferredTxn
 	a.limiters = admission.NewController(admission.Options[*transaction]{
 		Clock:              a.context,
 		CountLoops:         func() int { return len(a.routes.cluster.Nodes) * a.context.LoopCount },
@@ -155,7 +160,8 @@ func (a *admitter) startTxn(txn *transaction) {
 	txn.becomeDelayed()
 	txn.call.isAwaitingLoop = true
 	txn.limits.setExpiry(txn.call.deadline)
-	a.context.DeferStart(func() { a.startDeferredTxn(txn) })
+	a.deferred = append(a.deferred, txn)
+	a.context.DeferStart(a.startNext)
 }
 
 // drawCPUWeight returns the weight of the mark for starting txn, or 0. Threads that share their cores run in turns, and each
@@ -167,6 +173,13 @@ func (a *admitter) drawCPUWeight(txn *transaction) wire.MarkWeight {
 		return a.cpu.DrawShare(class, wire.UnitMarkWeight, context.Random)
 	}
 	return weight
+}
+
+func (a *admitter) startNextDeferredTxn() {
+	prefetch.LoadAhead(a.deferred, 0, 1)
+	txn := a.deferred[0]
+	a.deferred[0], a.deferred = nil, a.deferred[1:]
+	a.startDeferredTxn(txn)
 }
 
 // startDeferredTxn does nothing if txn has ended or started meanwhile.

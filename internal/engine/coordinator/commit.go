@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
-	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
@@ -99,7 +98,7 @@ func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 		return
 	}
 	d.routes.MarkAlive(held.shard)
-	bufferpool.Release(held.commitRequest)
+	d.txns.context.Buffers.Release(held.commitRequest)
 	held.commitRequest = nil
 	switch {
 	case reply.Status == wire.CommitApplied && txn.lifecycle.isDeciding():

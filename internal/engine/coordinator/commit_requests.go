@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
-	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -60,7 +59,7 @@ func (d *commitDriver) encodeRequests(txn *transaction, writes []*pb.Write, writ
 				}
 			}
 		}
-		held.commitRequest = d.codec.Append(bufferpool.Allocate(requestBytes)[:0], request)
+		held.commitRequest = d.codec.Append(d.txns.context.Buffers.Allocate(requestBytes)[:0], request)
 		clear(request.Writes)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/deadlock"
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
@@ -62,6 +63,7 @@ type Context struct {
 	// WriteSpillFile moves data that exceeds a memory budget to the disk.
 	WriteSpillFile SpillWriter
 	Usage          Usage
+	Buffers        bufferpool.Cache
 
 	clock
 	timers timers.Queue

@@ -19,6 +19,11 @@ var (
 	finishers [math.MaxUint8 + 1]commandFinisher
 )
 
+// isBodyBorrowed has the frequent kinds, whose appliers copy what they keep. All others may retain their bodies.
+var isBodyBorrowed = [math.MaxUint8 + 1]bool{
+	stored.Commit: true, stored.Prepare: true, stored.CommitPrepared: true, stored.ForgetDecision: true, stored.EndTokens: true, stored.AdvanceClock: true,
+}
+
 type (
 	commandApplier  func(r *replica, kind stored.Kind, txn model.TxnID, body []byte) error
 	commandFinisher func(t *table, kind stored.Kind, txn model.TxnID)
@@ -47,7 +52,7 @@ func (r *replica) Apply(index uint64, data []byte) {
 	// A table opens after its stored.Open command, so every later entry is one of its own proposals.
 	author := r.table
 	err := stored.VisitCommands(data, func(kind stored.Kind, txn model.TxnID, body []byte) error {
-		if kind != stored.Commit && kind != stored.EndTokens { // The appliers of all other kinds may retain their bodies.
+		if !isBodyBorrowed[kind] {
 			body = bytes.Clone(body)
 		}
 		err := r.applyCommand(kind, txn, body)

@@ -34,13 +34,17 @@ func decodeBody[T codec.Value](b *buffers, body []byte, target T) T {
 	return target
 }
 
-// decodeCommit, decodePrepare and decodeFence each overwrite their previous result.
+// Each of the following functions overwrites the previous result for its command.
 func (b *buffers) decodeCommit(body []byte) *stored.CommitBody {
 	return decodeBody(b, body, &b.decoded.commit)
 }
 
 func (b *buffers) decodePrepare(body []byte) *stored.PrepareBody {
 	return decodeBody(b, body, &b.decoded.prepare)
+}
+
+func (b *buffers) decodePreparedWrites(body []byte) []stored.Write {
+	return decodeBody(b, body, (*stored.PrepareBodyPrefix)(&b.decoded.prepare)).Writes
 }
 
 func (b *buffers) decodeFence(body []byte) *stored.FenceBody {

@@ -19,11 +19,13 @@ func init() {
 		})
 	}
 	tableHandlers[wire.KindDecision] = func(t *table, from model.NodeID, envelope wire.Envelope) error {
-		return wire.Handle(&t.env.buffers.codec, envelope.Payload, new(wire.Decision), func(decision *wire.Decision) {
+		return wire.Handle(&t.env.buffers.codec, envelope.Payload, &t.env.buffers.decision, func(decision *wire.Decision) {
 			t.participant.handleDecision(decision, deferredMessage{from, envelope})
 		})
 	}
-	setTableHandler(func(t *table, message *wire.DecisionAck) { t.primary.handleDecisionAck(message) })
+	tableHandlers[wire.KindDecisionAck] = func(t *table, _ model.NodeID, envelope wire.Envelope) error {
+		return wire.Handle(&t.env.buffers.codec, envelope.Payload, &t.env.buffers.decisionAck, t.primary.handleDecisionAck)
+	}
 	setTableHandler(func(t *table, message *wire.DecisionQuery) { t.primary.handleDecisionQuery(message) })
 	tableHandlers[wire.KindOutcomeQuery] = func(t *table, from model.NodeID, envelope wire.Envelope) error {
 		return wire.Handle(&t.env.buffers.codec, envelope.Payload, new(wire.OutcomeQuery), func(query *wire.OutcomeQuery) {
@@ -40,12 +42,12 @@ func init() {
 		if len(commit.Participants) > 0 {
 			const typicalDecisionBytes = 24
 			decision := setBody(commit, stored.CommitBody{CallDigest: commit.CallDigest, Participants: commit.Participants, Writes: commit.Writes[:0]})
-			r.state.decisions.Set(txn, r.buffers.codec.Append(make([]byte, 0, typicalDecisionBytes), decision))
+			r.state.decisions.Set(txn, r.buffers.codec.Append(r.context.Buffers.Allocate(typicalDecisionBytes)[:0], decision))
 		}
 		return nil
 	}, stored.Commit)
 	setApplier(func(r *replica, _ stored.Kind, txn model.TxnID, body []byte) error {
-		r.state.prepared.Set(txn, body)
+		r.state.prepared.Set(txn, r.context.Buffers.Clone(body))
 		return nil
 	}, stored.Prepare)
 	setApplier(func(r *replica, _ stored.Kind, txn model.TxnID, body []byte) error {
@@ -58,11 +60,11 @@ func init() {
 		return nil
 	}, stored.AbortPrepared)
 	setApplier(func(r *replica, _ stored.Kind, txn model.TxnID, body []byte) error {
-		r.state.decisions.Set(txn, body)
+		r.state.decisions.Set(txn, r.context.Buffers.Clone(body))
 		return nil
 	}, stored.KeepDecision)
 	setApplier(func(r *replica, _ stored.Kind, txn model.TxnID, _ []byte) error {
-		r.state.decisions.Delete(txn)
+		r.context.Buffers.Release(r.state.decisions.Take(txn))
 		return nil
 	}, stored.ForgetDecision)
 	setApplier(func(r *replica, _ stored.Kind, _ model.TxnID, body []byte) error {
@@ -85,17 +87,17 @@ func init() {
 // applyCommitPrepared accepts the log of an earlier release, in which stored.AbortPrepared can precede the commit.
 // The writes are not recovered, because a replica with a checkpoint between the two commands no longer has them.
 func (r *replica) applyCommitPrepared(txn model.TxnID, sumsBody []byte) {
-	body := r.state.prepared.Get(txn)
+	body := r.state.prepared.Take(txn)
 	if body == nil {
 		r.context.Logger.Error("a committed transaction lacks its writes on this shard, because an earlier release aborted its prepare; write those rows again",
 			"shard", r.id, "txn", txn.String(), "entry", r.appliedIndex)
 		return
 	}
-	r.applyWrites(txn, r.buffers.decodePrepare(body).Writes)
+	r.applyWrites(txn, r.buffers.decodePreparedWrites(body))
 	if len(sumsBody) > 0 {
 		r.applyWrites(txn, decodeBody(r.buffers, sumsBody, &r.buffers.decoded.sums).Sums)
 	}
-	r.state.prepared.Delete(txn)
+	r.context.Buffers.Release(body)
 }
 
 func (r *replica) applyWrites(txn model.TxnID, writes []stored.Write) {

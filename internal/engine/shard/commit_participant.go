@@ -178,10 +178,11 @@ func (p *commitParticipant) startPrepare(txn *transaction, request *wire.CommitR
 		Token:   txn.State.token,
 		Primary: request.Primary,
 		Writes:  p.env.buffers.convertWrites(request.Writes),
-		Grants:  makeGrantImages(txn),
+		Grants:  appendGrantImages(p.env.buffers.proposed.prepare.Grants[:0], txn),
 		Owner:   txn.State.owner,
 	}
 	p.proposer.propose(stored.Prepare, txn.ID, &p.env.buffers.proposed.prepare)
+	clear(p.env.buffers.proposed.prepare.Grants)
 }
 
 func (p *commitParticipant) finishPrepare(id model.TxnID) {
@@ -285,7 +286,8 @@ func (p *commitParticipant) handleDecision(decision *wire.Decision, message defe
 		p.abortPrepared(txn, model.OutcomeLockLost)
 	case decision.IsCommitted && !p.hasUnappliedCommit(decision.Txn):
 		// A deposed leader also lacks the prepares of its successor, and the primary forgets an acknowledged decision.
-		p.proposer.runWhenConfirmed(func() { p.env.router.Send(decision.Shard, &wire.DecisionAck{Txn: decision.Txn, Shard: p.env.shard}) })
+		id, primary := decision.Txn, decision.Shard
+		p.proposer.runWhenConfirmed(func() { p.acknowledgeDecision(id, primary) })
 	}
 }
 
@@ -294,7 +296,7 @@ func (p *commitParticipant) handleDecision(decision *wire.Decision, message defe
 // it repeats the writes, which is harmless, because every later write to these rows follows it in the log.
 // The sums of increments are not written before that: earlier sums of their rows may be unapplied.
 func (p *commitParticipant) commitPrepared(txn *transaction, primary model.ShardID) {
-	writes := p.env.buffers.decodePrepare(p.state.prepared.Get(txn.ID)).Writes
+	writes := p.env.buffers.decodePreparedWrites(p.state.prepared.Get(txn.ID))
 	p.queue.table.replica.prefetchWrites(writes)
 	writeRows(p.rows, writes)
 	p.unappliedCommits.Set(txn.ID, primary)
@@ -305,8 +307,11 @@ func (p *commitParticipant) commitPrepared(txn *transaction, primary model.Shard
 }
 
 func (p *commitParticipant) finishCommitPrepared(id model.TxnID) {
-	p.env.router.Send(p.unappliedCommits.Get(id), &wire.DecisionAck{Txn: id, Shard: p.env.shard})
-	p.unappliedCommits.Delete(id)
+	p.acknowledgeDecision(id, p.unappliedCommits.Take(id))
+}
+
+func (p *commitParticipant) acknowledgeDecision(id model.TxnID, primary model.ShardID) {
+	p.env.router.Send(primary, setBody(&p.env.buffers.sentDecisionAck, wire.DecisionAck{Txn: id, Shard: p.env.shard}))
 }
 
 // abortPrepared releases at once. Later commands on these rows follow the abort in the log, and a successor that does not

@@ -68,7 +68,7 @@ func (p *commitPrimary) announceDecision(id model.TxnID) {
 }
 
 func (p *commitPrimary) sendDecision(id model.TxnID, isSelected func(model.ShardID) bool) {
-	decision := &wire.Decision{Txn: id, Shard: p.env.shard, IsCommitted: true}
+	decision := setBody(&p.env.buffers.sentDecision, wire.Decision{Txn: id, Shard: p.env.shard, IsCommitted: true})
 	for _, participant := range p.unacknowledged.Get(id) {
 		if isSelected(participant) {
 			p.env.router.Send(participant, decision)

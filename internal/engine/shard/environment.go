@@ -27,20 +27,22 @@ type environment struct {
 
 // buffers are reused by all shards of an event loop. Nothing in them outlives one call.
 type buffers struct {
-	evidence      evidenceEncoder
-	codec         codec.Codec
-	lockRequest   wire.LockRequest
-	lockReply     wire.LockReply
-	commitRequest wire.CommitRequest
-	commitReply   wire.CommitReply
-	release       wire.Release
-	sentDetection wire.ShardDetection
-	proposed      reusedBodies
-	decoded       reusedBodies
-	writes        []stored.Write
-	values        []model.Value
-	valueBytes    []byte
-	sums          []byte
+	evidence                     evidenceEncoder
+	codec                        codec.Codec
+	lockRequest                  wire.LockRequest
+	lockReply                    wire.LockReply
+	commitRequest                wire.CommitRequest
+	commitReply                  wire.CommitReply
+	decision, sentDecision       wire.Decision
+	decisionAck, sentDecisionAck wire.DecisionAck
+	release                      wire.Release
+	sentDetection                wire.ShardDetection
+	proposed                     reusedBodies
+	decoded                      reusedBodies
+	writes                       []stored.Write
+	values                       []model.Value
+	valueBytes                   []byte
+	sums                         []byte
 
 	prefetcher prefetcher
 }

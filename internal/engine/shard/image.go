@@ -26,11 +26,15 @@ var restoredPhases = [...]txnPhase{
 
 // makeGrantImages returns images whose keys alias the strings of the lock table, and must not be modified.
 func makeGrantImages(txn *transaction) []stored.Grant {
-	images := make([]stored.Grant, len(txn.Grants))
-	for index, grant := range txn.Grants {
-		key := unsafe.Slice(unsafe.StringData(grant.GetKey()), len(grant.GetKey()))
-		images[index] = stored.Grant{Key: key, Since: grant.Since, Number: grant.Number, Mode: grant.Mode}
-		images[index].Change, images[index].IsReserved = getChange(grant), grant.Reservation.IsReserved()
+	return appendGrantImages(make([]stored.Grant, 0, len(txn.Grants)), txn)
+}
+
+func appendGrantImages(images []stored.Grant, txn *transaction) []stored.Grant {
+	for _, grant := range txn.Grants {
+		images = append(images, stored.Grant{
+			Key: unsafe.Slice(unsafe.StringData(grant.GetKey()), len(grant.GetKey())), Since: grant.Since, Number: grant.Number, Mode: grant.Mode,
+			Change: getChange(grant), IsReserved: grant.Reservation.IsReserved(),
+		})
 	}
 	return images
 }

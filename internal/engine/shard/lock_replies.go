@@ -80,7 +80,7 @@ func (r *lockReplier) sendGrant(txn *transaction, keys [][]byte) {
 		r.startOrDelayRead(newGrantRead(txn, keys))
 		return
 	}
-	buffers, link := r.env.buffers, r.getLink(txn)
+	buffers, link, byteCount := r.env.buffers, r.getLink(txn), 0
 	buffers.values, buffers.valueBytes = buffers.values[:0], buffers.valueBytes[:0]
 	for index, key := range keys {
 		// Neither read retains its argument, so the key needs no copy.
@@ -94,16 +94,19 @@ func (r *lockReplier) sendGrant(txn *transaction, keys [][]byte) {
 			value, isCached = r.rows.ReadCached(keyText)
 		}
 		const maxReusedValueBytes = 64 << 10
-		byteCount := len(buffers.valueBytes) + len(value.Data)
+		byteCount += len(value.Data)
 		if !isCached || byteCount > maxReusedValueBytes || !link.CanSend(byteCount) {
 			r.startOrDelayRead(newGrantRead(txn, keys))
 			return
 		}
-		start := len(buffers.valueBytes)
-		buffers.valueBytes = append(buffers.valueBytes, value.Data...)
-		buffers.values = append(buffers.values, model.Value{Data: buffers.valueBytes[start:], Exists: value.Exists})
+		if index < len(keys)-1 || txn.State.request.delegation != nil { // The next read, or a staged write, may overwrite it.
+			start := len(buffers.valueBytes)
+			buffers.valueBytes = append(buffers.valueBytes, value.Data...)
+			value.Data = buffers.valueBytes[start:]
+		}
+		buffers.values = append(buffers.values, value)
 	}
-	r.acquireCredit(txn, len(buffers.valueBytes))
+	r.acquireCredit(txn, byteCount)
 	r.sendValues(txn, buffers.values)
 }
 

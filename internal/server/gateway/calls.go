@@ -28,7 +28,7 @@ const (
 	maxBatchCalls = 64
 	maxBatchBytes = 64 << 10
 	// maxGroupCalls are decoded together, so that the cache misses of their transactions overlap.
-	maxGroupCalls = 8
+	maxGroupCalls = 16
 	// maxLoopDecodedBytes is the largest call that the loop decodes. For a small one, that is faster than
 	// to read the objects that another core has built. A large one would delay the loop.
 	maxLoopDecodedBytes = 1 << 10
@@ -37,7 +37,7 @@ const (
 // postedCall is a call on its way to the loop.
 type postedCall struct {
 	encoded []byte
-	decoded *pb.Call // nil until decodeCall
+	decoded *pb.Call // nil unless it exceeds maxLoopDecodedBytes
 }
 
 // callBatch is the calls of one Post.
@@ -46,6 +46,13 @@ type callBatch struct {
 	byteCount int
 	// request is set in its last batch. The calls of all its batches point into it.
 	request rpcbatch.Message
+}
+
+// loopState is shared by the sessions of one loop, which owns it.
+type loopState struct {
+	servingShards servingShardCache
+	// calls are empty outside of handleGroup.
+	calls [maxGroupCalls]pb.Call
 }
 
 var callBatchPool = sync.Pool{New: func() any { return new(callBatch) }}
@@ -57,22 +64,14 @@ func (b *callBatch) release() {
 	callBatchPool.Put(b)
 }
 
-// decodeCall does nothing after its first success.
-func (c *postedCall) decodeCall() error {
-	if c.decoded != nil {
-		return nil
-	}
-	encoded, err := truncateLists(c.encoded, (*pb.Call)(nil))
-	if err != nil {
-		return err
-	}
-	call := pb.CallFromVTPool()
-	if err := call.UnmarshalVTUnsafe(encoded); err != nil {
-		return err
+// decodeCall fills call, which must be empty.
+func decodeCall(encoded []byte, call *pb.Call) error {
+	encoded, err := truncateLists(encoded, call)
+	if err == nil {
+		err = call.UnmarshalVTUnsafe(encoded)
 	}
 	call.Label = strings.Clone(call.Label) // The transaction keeps it beyond the release of the request.
-	c.decoded = call
-	return nil
+	return err
 }
 
 func makeMalformedError(cause error) error {
@@ -146,7 +145,8 @@ func (r *receiver) postRequest(request rpcbatch.Message) error {
 		}
 		call := postedCall{encoded: element}
 		if len(element) > maxLoopDecodedBytes {
-			if err := call.decodeCall(); err != nil {
+			call.decoded = pb.CallFromVTPool()
+			if err := decodeCall(element, call.decoded); err != nil {
 				return err
 			}
 			// An element can cost the loop as much as a call.
@@ -214,21 +214,29 @@ func (r *receiver) handleCalls(calls []postedCall) {
 // handleGroup handles all calls of group, or none if one is malformed.
 func (r *receiver) handleGroup(group []postedCall) error {
 	calls := make([]*pb.Call, 0, maxGroupCalls)
-	for _, posted := range group {
-		if err := posted.decodeCall(); err != nil {
-			return err
+	for index, posted := range group {
+		if posted.decoded == nil {
+			posted.decoded = &r.loopState.calls[index]
+			if err := decodeCall(posted.encoded, posted.decoded); err != nil {
+				r.loopState.calls = [maxGroupCalls]pb.Call{}
+				return err
+			}
 		}
 		calls = append(calls, posted.decoded)
 	}
 	r.transactions.PrefetchTxns(calls)
-	for _, call := range calls {
+	for index, call := range calls {
 		switch call.Operation {
 		case pb.Operation_OPERATION_CANCEL, pb.Operation_OPERATION_RESUME, pb.Operation_OPERATION_SUSPEND:
 		default:
 			r.pendingCount++
 		}
 		r.getInput().HandleCall(call)
-		call.ReturnToVTPool()
+		if call == group[index].decoded {
+			call.ReturnToVTPool()
+		} else {
+			call.ResetVT()
+		}
 	}
 	return nil
 }

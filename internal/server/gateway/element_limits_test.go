@@ -40,9 +40,9 @@ func requireTruncatedLists(t *testing.T, message protoreflect.MessageDescriptor,
 func TestEveryListOfEveryRequestIsTruncated(t *testing.T) {
 	call := new(pb.Call).ProtoReflect().Descriptor()
 	requireTruncatedLists(t, call, func(encoded []byte) protoreflect.Message {
-		posted := postedCall{encoded: encoded}
-		require.NoError(t, posted.decodeCall())
-		return posted.decoded.ProtoReflect()
+		decoded := new(pb.Call)
+		require.NoError(t, decodeCall(encoded, decoded))
+		return decoded.ProtoReflect()
 	})
 	protoregistry.GlobalFiles.RangeFilesByPackage(call.ParentFile().Package(), func(file protoreflect.FileDescriptor) bool {
 		for serviceIndex := range file.Services().Len() {

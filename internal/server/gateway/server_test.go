@@ -68,13 +68,13 @@ func measureAllocatedBytes(run func()) uint64 {
 func TestOversizedListsOfACallAreNotDecoded(t *testing.T) {
 	last, err := (&pb.Call{Handle: 7, Label: "last"}).MarshalVT()
 	require.NoError(t, err)
-	call := postedCall{encoded: append(repeatEncoding(t, &pb.Call{Keys: [][]byte{{1}}, Writes: []*pb.Write{{}}, Steps: []*pb.Step{{}}}), last...)}
-	require.NoError(t, call.decodeCall())
-	for _, elementCount := range []int{len(call.decoded.Keys), len(call.decoded.Writes), len(call.decoded.Steps)} {
+	call, encoded := new(pb.Call), append(repeatEncoding(t, &pb.Call{Keys: [][]byte{{1}}, Writes: []*pb.Write{{}}, Steps: []*pb.Step{{}}}), last...)
+	require.NoError(t, decodeCall(encoded, call))
+	for _, elementCount := range []int{len(call.Keys), len(call.Writes), len(call.Steps)} {
 		require.Equal(t, model.MaxTxnLocks+1, elementCount)
 	}
-	require.EqualValues(t, 7, call.decoded.Handle)
-	require.Equal(t, "last", call.decoded.Label)
+	require.EqualValues(t, 7, call.Handle)
+	require.Equal(t, "last", call.Label)
 }
 
 func TestOversizedKeysOfGetRowsAreNotDecoded(t *testing.T) {

@@ -20,12 +20,12 @@ import (
 type storeService struct {
 	pb.UnimplementedStoreServiceServer
 
-	options       Options
-	sessions      *registry
-	budget        replyBudget
-	uploadBudget  *uploadBudget
-	sessionSlots  *semaphore.Weighted
-	servingShards [model.MaxLoopCount]servingShardCache
+	options      Options
+	sessions     *registry
+	budget       replyBudget
+	uploadBudget *uploadBudget
+	sessionSlots *semaphore.Weighted
+	loopStates   [model.MaxLoopCount]loopState
 	// isStopping tells the sessions that the node, not their client, has ended them.
 	isStopping     atomic.Bool
 	lastSessionID  atomic.Uint64

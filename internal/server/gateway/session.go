@@ -23,8 +23,8 @@ type session struct {
 	end             context.CancelCauseFunc // io.EOF is the cause of a normal end
 	id              uint64
 	outbox          *outbox
-	uploadBudget    *uploadBudget      // the node's
-	servingShards   *servingShardCache // the loop's
+	uploadBudget    *uploadBudget // the node's
+	loopState       *loopState
 	hasBulkReceiver atomic.Bool
 
 	flush          func() // flushReplies, bound once
@@ -41,12 +41,12 @@ type session struct {
 
 func openSession(stream grpc.ServerStream, service *storeService, loopIndex int) *session {
 	s := &session{
-		stream:        stream,
-		options:       &service.options,
-		loop:          service.options.Loops[loopIndex],
-		id:            service.lastSessionID.Add(1),
-		uploadBudget:  service.uploadBudget,
-		servingShards: &service.servingShards[loopIndex],
+		stream:       stream,
+		options:      &service.options,
+		loop:         service.options.Loops[loopIndex],
+		id:           service.lastSessionID.Add(1),
+		uploadBudget: service.uploadBudget,
+		loopState:    &service.loopStates[loopIndex],
 	}
 	s.ctx, s.end = context.WithCancelCause(stream.Context())
 	s.outbox = newOutbox(&service.budget, findConnection(s.ctx), s.end)
@@ -119,7 +119,7 @@ func (s *session) scheduleResume() {
 
 // answerPing and the methods below run on the loop.
 func (s *session) answerPing() {
-	s.servingShards.expiry = time.Time{} // An unasked placement may announce a change.
+	s.loopState.servingShards.expiry = time.Time{} // An unasked placement may announce a change.
 	s.sendPlacement()
 }
 
@@ -135,7 +135,7 @@ func (s *session) sendPlacement() {
 		InitialCreditCount: coordinator.InitialCreditCount,
 	}
 	placement.Avoided = s.loop.IsAvoided()
-	placement.ServingShards = s.servingShards.listShards(s.loop)
+	placement.ServingShards = s.loopState.servingShards.listShards(s.loop)
 	s.outbox.addPlacement(placement)
 	s.scheduleFlush()
 }
@@ -167,7 +167,7 @@ func (s *session) scheduleFlush() {
 	if s.isInputClosed && s.pendingCount <= 0 {
 		s.outbox.close()
 	}
-	if s.isFlushPending.CompareAndSwap(false, true) {
+	if !s.isFlushPending.Load() && s.isFlushPending.CompareAndSwap(false, true) {
 		s.loop.AfterFlush(s.flush)
 	}
 }

@@ -50,12 +50,26 @@ type PrepareBody struct {
 
 // Code implements codec.Value.
 func (b *PrepareBody) Code(c *codec.Codec) {
+	b.codeLeadingFields(c)
+	codeGrants(c, &b.Grants)
+	codeOwner(c, &b.Owner)
+}
+
+func (b *PrepareBody) codeLeadingFields(c *codec.Codec) {
 	codec.Int(c, &b.Token)
 	codeConstant(c, 1) // the length of the list of shards
 	codec.Int(c, &b.Primary)
 	codeWrites(c, &b.Writes)
-	codeGrants(c, &b.Grants)
-	codeOwner(c, &b.Owner)
+}
+
+// PrepareBodyPrefix decodes a PrepareBody without Grants and Owner.
+type PrepareBodyPrefix PrepareBody
+
+// Code implements codec.Value.
+func (b *PrepareBodyPrefix) Code(c *codec.Codec) {
+	var rest []byte
+	(*PrepareBody)(b).codeLeadingFields(c)
+	codec.Remainder(c, &rest)
 }
 
 // SumsBody is the body of CommitPrepared. Sums replaces the increments among the prepared writes.
