@@ -142,6 +142,19 @@ func (s *transferSession) formatKey(t *transfer, index int) []byte {
 	return s.keys[index]
 }
 
+// What remains is the ID in the first reply, the label on the shard, and a share of a Raft entry.
+func TestUncontendedTransferAllocatesNoTransactionOrLock(t *testing.T) {
+	const maxAllocationsPerCommit, measuredCommitCount = 4, 10_000
+	commitCount := 0
+	cluster := transferLoad{3, 1, 3, 128, 0, 16, false}.startCluster(t, &commitCount)
+	allocationCount := testing.AllocsPerRun(1, func() {
+		for commitCount = 0; commitCount < measuredCommitCount; {
+			cluster.runStep()
+		}
+	})
+	require.Less(t, allocationCount/float64(commitCount), float64(maxAllocationsPerCommit))
+}
+
 // BenchmarkCommit measures the engines' work for one commit, summed over its replicas. The state of a "cached" load
 // fits the processor's cache. That of a "saturated" one has the size of five nodes at their peak.
 func BenchmarkCommit(b *testing.B) {

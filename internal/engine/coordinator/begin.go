@@ -44,7 +44,8 @@ func (s *Session) beginTxn(input *Input, call *pb.Call) {
 			return
 		}
 	}
-	txn := &transaction{
+	txn := c.txns.pool.Allocate()
+	*txn = transaction{
 		client:   makeClientLink(s, call),
 		profile:  makeTxnProfile(call),
 		limits:   callerLimits{idleTimeout: convertTimeout(call.GetIdleTimeoutUs()), deadline: request.Deadline, periodStart: c.Context.Now()},

@@ -60,7 +60,7 @@ func (c *Coordinator) checkTxns() {
 		if now < parked.dueTime && (parked.state != stateLocking || isConfirmed[parked.shard]) {
 			c.maxAges.addAge(parked.state, now-parked.periodStart)
 		} else {
-			c.checkTxn(c.txns.list[index])
+			c.checkTxn(c.txns.list[index].share())
 		}
 	}
 	c.scheduleCheck()

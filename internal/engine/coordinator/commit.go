@@ -89,7 +89,7 @@ func (d *commitDriver) findUnreachable(txn *transaction) (unreachable *participa
 }
 
 func (d *commitDriver) handleReply(reply *wire.CommitReply) {
-	txn := d.txns.find(reply.Txn)
+	txn := d.txns.borrow(reply.Txn)
 	if txn == nil || txn.owner != reply.Owner || reply.Status >= wire.CommitStatusCount {
 		return
 	}
@@ -102,7 +102,7 @@ func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 	held.commitRequest = nil
 	switch {
 	case reply.Status == wire.CommitApplied && txn.lifecycle.isDeciding():
-		d.txns.finish(txn, ending{outcome: model.OutcomeCommitted})
+		d.txns.finishCommitted(txn)
 	case reply.Status == wire.CommitNotOwner:
 		d.txns.finishReplaced(txn)
 	case reply.Status == wire.CommitPrepareMismatch:
@@ -122,7 +122,7 @@ func (d *commitDriver) handleReply(reply *wire.CommitReply) {
 		}
 		d.txns.fail(txn, ending{outcome: model.OutcomeConditionFailed, detail: txn.pipeline.program.failure})
 	case !txn.commit.hasPrimary():
-		d.txns.finish(txn, ending{outcome: model.OutcomeCommitted})
+		d.txns.finishCommitted(txn)
 	default:
 		txn.becomeDeciding()
 		d.sendRequests(txn, nil)

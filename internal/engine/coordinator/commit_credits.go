@@ -19,6 +19,7 @@ func (d *commitDriver) sendOrQueueRequest(txn *transaction, held *participant) {
 		d.sendRequest(txn, held, leader)
 	default:
 		held.queuedLeader = leader
+		txn.share()
 		mark := link.Enqueue(credit.Work{
 			Class: txn.ticket.GetClass(), ByteCount: len(held.commitRequest), Deadline: txn.commit.deadline,
 			Run: func() { d.sendQueuedRequest(txn, shard, leader) },

@@ -17,6 +17,7 @@ func convertTimeout(microseconds uint64) time.Duration {
 // is answered in time therefore costs no timer.
 func (c *Coordinator) scheduleExpiry(txn *transaction) {
 	if remaining := txn.limits.expiry - c.Context.Now(); txn.limits.expiry != 0 && remaining < checkInterval {
+		txn.share()
 		c.Context.Schedule(max(remaining, 1), func() { c.expireIfDue(txn) })
 	}
 }

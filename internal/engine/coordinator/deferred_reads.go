@@ -75,7 +75,7 @@ func (r *deferredReads) shouldDefer(call *lockCall) bool {
 // deferCall discards the values of the fully granted call of txn, which stays pending without a request.
 func (d *lockDriver) deferCall(txn *transaction) deferredRead {
 	call := &txn.call
-	read := deferredRead{txn, txn.requests.lockCount, int(call.valueBytes)}
+	read := deferredRead{txn.share(), txn.requests.lockCount, int(call.valueBytes)}
 	call.rewindKeys()
 	call.unloadKeys(read.byteCount)
 	txn.pipeline.program.unloadSteps()

@@ -40,6 +40,8 @@ const (
 	statePreparingAhead
 	// stateEnded has an outcome, which the client may not have read yet.
 	stateEnded
+	// stateRecycled marks the content of txnTable.pool in tests.
+	stateRecycled
 )
 
 func (s state) String() string {
@@ -55,18 +57,25 @@ type lifecycle struct {
 	outcome model.Outcome
 }
 
-func (l *lifecycle) isIdle() bool        { return l.state == stateIdle }
-func (l *lifecycle) isDelayed() bool     { return l.state == stateDelayed }
-func (l *lifecycle) isLocking() bool     { return l.state == stateLocking }
-func (l *lifecycle) isWithdrawing() bool { return l.state == stateWithdrawing }
-func (l *lifecycle) isPreparing() bool   { return l.state == statePreparing }
-func (l *lifecycle) isDeciding() bool    { return l.state == stateDeciding }
-func (l *lifecycle) isResuming() bool    { return l.state == stateResuming }
-func (l *lifecycle) hasEnded() bool      { return l.state == stateEnded }
+func (l *lifecycle) getState() state {
+	if l.state == stateRecycled {
+		panic("a transaction was kept without a call of share")
+	}
+	return l.state
+}
+
+func (l *lifecycle) isIdle() bool        { return l.getState() == stateIdle }
+func (l *lifecycle) isDelayed() bool     { return l.getState() == stateDelayed }
+func (l *lifecycle) isLocking() bool     { return l.getState() == stateLocking }
+func (l *lifecycle) isWithdrawing() bool { return l.getState() == stateWithdrawing }
+func (l *lifecycle) isPreparing() bool   { return l.getState() == statePreparing }
+func (l *lifecycle) isDeciding() bool    { return l.getState() == stateDeciding }
+func (l *lifecycle) isResuming() bool    { return l.getState() == stateResuming }
+func (l *lifecycle) hasEnded() bool      { return l.getState() == stateEnded }
 func (l *lifecycle) hasLockCall() bool   { return l.isLocking() || l.isWithdrawing() }
 func (l *lifecycle) isCommitting() bool  { return l.isPreparing() || l.isDeciding() }
 
-func (l *lifecycle) isPreparingAhead() bool { return l.state == statePreparingAhead }
+func (l *lifecycle) isPreparingAhead() bool { return l.getState() == statePreparingAhead }
 
 // hasCommitRequests reports whether the transaction waits for replies to commit requests.
 func (l *lifecycle) hasCommitRequests() bool { return l.isCommitting() || l.isPreparingAhead() }

@@ -9,8 +9,9 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
+// findPendingRequest returns a borrowed transaction, or nil.
 func (d *lockDriver) findPendingRequest(id model.WaitID) *transaction {
-	txn := d.txns.find(id.Txn)
+	txn := d.txns.borrow(id.Txn)
 	if txn == nil || !txn.mayBeQueued() || txn.requests.nextNumber != id.Request {
 		return nil
 	}

@@ -21,7 +21,7 @@ func (d *lockDriver) scheduleOverdueCheck(txn *transaction) {
 		return
 	}
 	delay := max(min(max(timeToLimit, 0)+routing.PingInterval, txn.limits.expiry-now), 1)
-	txn.call.overdueTimer = d.context.Schedule(delay, func() {
+	txn.share().call.overdueTimer = d.context.Schedule(delay, func() {
 		if txn.canExtendGracePeriod() {
 			d.checkOverdueCall(txn, d.context.Now() > now+delay+routing.PingInterval)
 		}

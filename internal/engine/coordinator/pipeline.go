@@ -154,7 +154,7 @@ func (d *pipelineDriver) suspendCall(txn *transaction) {
 	switch {
 	case !txn.pipeline.isPending() || txn.client.isSuspended || txn.commit.isStaged || txn.lifecycle.isCommitting() || txn.lifecycle.isWithdrawing():
 	case isDelegated(txn):
-		d.locks.recallDelegation(txn, func() { d.suspendCall(txn) })
+		d.locks.recallDelegation(txn.share(), func() { d.suspendCall(txn) })
 	default:
 		txn.failureLookup = nil
 		txn.client.suspend()

@@ -40,7 +40,7 @@ func (d *pipelineDriver) spillProgram(txn *transaction) {
 
 // writeSpillFile counts byteCount as a commit until data is written. That waits for no client, so it may block the call's input.
 func (d *lockDriver) writeSpillFile(txn *transaction, data []byte, byteCount int) loop.SpillFile {
-	backlog := txn.backlogShare.backlog
+	backlog := txn.share().backlogShare.backlog
 	backlog.addCommit(byteCount)
 	return d.context.WriteSpillFile(data, func(err error) {
 		if backlog.removeCommit(byteCount); err != nil && (txn.lifecycle.isDelayed() || txn.lifecycle.isLocking()) {

@@ -23,6 +23,8 @@ type transaction struct {
 	listIndex int32
 	// isParked means that the periodic check skips the transaction; see parkedTxn.
 	isParked bool
+	// isShared is set by share.
+	isShared bool
 	// call is valid while hasLockCall.
 	call         lockCall
 	held         heldLocks
@@ -35,6 +37,15 @@ type transaction struct {
 	resumption *resumption
 	// failureLookup is set from a resume during a lock call until that call is granted.
 	failureLookup *failureLookup
+}
+
+// share leaves the transaction to the garbage collector, so that the caller may keep it beyond its end. It accepts nil, and returns t.
+// The memory of any other is reused once it has committed. txnTable.find and the lists of transactions call it.
+func (t *transaction) share() *transaction {
+	if t != nil {
+		t.isShared = true
+	}
+	return t
 }
 
 // hasPendingCall reports whether the client waits for a reply.

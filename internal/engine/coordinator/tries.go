@@ -141,7 +141,7 @@ func (r *tryRound) findFirstConflict() int32 {
 
 // findPendingTry returns nil unless a round waits for the answer of shard to the request id.
 func (d *lockDriver) findPendingTry(id model.WaitID, shard model.ShardID) (*transaction, *lockTry) {
-	if txn := d.txns.find(id.Txn); txn != nil && txn.isTrying() && txn.requests.nextNumber == id.Request {
+	if txn := d.txns.borrow(id.Txn); txn != nil && txn.isTrying() && txn.requests.nextNumber == id.Request {
 		round := txn.call.round
 		if index := round.findTryIndex(shard); index >= 0 && round.tries[index].isPending {
 			return txn, &round.tries[index]

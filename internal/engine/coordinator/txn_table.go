@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/prefetch"
@@ -35,6 +36,7 @@ type txnTable struct {
 	outcomeCounts   [model.OutcomeCount]uint64
 	commitLatencies loop.Histogram
 	lastSerial      wire.Serial
+	pool            bufferpool.Objects[transaction]
 	grantLogs       grantLogPool
 	programs        programPool
 	programBudget   programBudget
@@ -88,7 +90,7 @@ func (t *txnTable) listTxnsOn(shard model.ShardID) iter.Seq[*transaction] {
 	shardBits := getShardBits(shard)
 	return func(yield func(*transaction) bool) {
 		for index := len(t.list) - 1; index >= 0; index = min(index, len(t.list)) - 1 {
-			if t.shardMasks[index]&shardBits == shardBits && !yield(t.list[index]) {
+			if t.shardMasks[index]&shardBits == shardBits && !yield(t.list[index].share()) {
 				return
 			}
 		}
@@ -96,7 +98,10 @@ func (t *txnTable) listTxnsOn(shard model.ShardID) iter.Seq[*transaction] {
 }
 
 // find also unparks the transaction, which the caller may change.
-func (t *txnTable) find(id model.TxnID) *transaction {
+func (t *txnTable) find(id model.TxnID) *transaction { return t.borrow(id).share() }
+
+// borrow is find for the steps of an uncontended transaction. Whatever keeps the result beyond the current message must share it.
+func (t *txnTable) borrow(id model.TxnID) *transaction {
 	txn := t.bySequence.Get(id.Sequence)
 	if txn == nil || id.Coordinator != t.coordinatorID {
 		txn = t.resumed[id]
@@ -114,9 +119,16 @@ func (t *txnTable) getCount() int { return len(t.list) }
 func (t *txnTable) listTxns(yield func(*transaction) bool) {
 	for index := len(t.list) - 1; index >= 0; index = min(index, len(t.list)) - 1 {
 		prefetch.LoadAhead(t.list, index, -1)
-		if !yield(t.list[index]) {
+		if !yield(t.list[index].share()) {
 			return
 		}
+	}
+}
+
+// finishCommitted is finish for a commit that the last shard has answered. The caller must not use txn again.
+func (t *txnTable) finishCommitted(txn *transaction) {
+	if t.finish(txn, ending{outcome: model.OutcomeCommitted}); !txn.isShared && txn.owner.Generation == 0 && !txn.client.isSuspended {
+		t.pool.Release(txn, func(txn *transaction) { *txn = transaction{lifecycle: lifecycle{state: stateRecycled}} })
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 // accepts, or nil if there is none. It prefers a holder. That may be a shared holder for which an exclusive
 // request waits ahead of txn.
 func (t *Table[T]) FindBlocker(txn *Txn[T], key string, mode model.Mode, isEligible func(*Txn[T]) bool) *Txn[T] {
-	l := t.locks.Get(key)
+	l := t.locks.Get(key).markFound()
 	if l == nil {
 		return nil
 	}

@@ -12,12 +12,12 @@ func (t *Table[T]) Enqueue(txn *Txn[T], key []byte, mode model.Mode, number uint
 	assert(txn.Wait == nil, "Enqueue: txn already waits")
 	l := t.findLock(key)
 	if l == nil {
-		l = t.addLock(t.locks.HashKey(viewKey(key)), viewKey(key))
+		l = t.addLock(t.locks.HashKey(viewKey(key)), viewKey(key)).markFound()
 	}
 	if l.queue == nil {
 		l.queue = new(waitQueue[T])
 	}
-	wait := &Request[T]{Txn: txn, Number: number, Mode: mode, IsUpgrade: l.findGrant(txn) != nil, class: class, lock: l}
+	wait := &Request[T]{Txn: txn.Share(), Number: number, Mode: mode, IsUpgrade: l.findGrant(txn) != nil, class: class, lock: l}
 	if wait.IsUpgrade {
 		wait.class, wait.Mode = classUpgrade, model.Exclusive
 	}

@@ -25,6 +25,8 @@ const maxScannedGrants = 4
 type Table[T any] struct {
 	// PlanTurn gets the head of a free lock before its grant, if that is an exclusive wait with a Reservation. It may call Downgrade.
 	PlanTurn func(head *Request[T])
+	// Pool must be set before the table gets a transaction from it.
+	Pool *Pool[T]
 
 	locks flatmap.Map[string, *lock[T]]
 	// changed lists the locks whose first waiter may have become grantable.
@@ -41,6 +43,7 @@ type Txn[T any] struct {
 	State  T
 
 	inlineGrants [3]*Request[T]
+	isPrivate    bool // see Pool
 }
 
 // Request is a queued or granted lock request.
@@ -72,9 +75,10 @@ type lock[T any] struct {
 	// queue is nil until the first wait.
 	queue     *waitQueue[T]
 	isChanged bool
+	wasFound  bool // see Pool
 
 	inlineHolders [1]*Request[T]
-	// inlineKey backs a short key. It never changes, because the callers of GetKey may retain the string.
+	// inlineKey backs a short key. It changes only when a Pool reuses the lock.
 	inlineKey [32]byte
 }
 
@@ -91,12 +95,12 @@ func New[T any]() *Table[T] { return new(Table[T]) }
 // GetLockCount returns the number of rows that have a holder or a waiter.
 func (t *Table[T]) GetLockCount() int { return t.locks.Len() }
 
-// GetKey returns the key of the requested row.
+// GetKey returns the key of the requested row. See Pool for its lifetime.
 func (r *Request[T]) GetKey() string { return r.lock.key }
 
 // GetHolders returns the grants of key, valid until the table changes.
 func (t *Table[T]) GetHolders(key string) []*Request[T] {
-	if l := t.locks.Get(key); l != nil {
+	if l := t.locks.Get(key).markFound(); l != nil {
 		return l.holders
 	}
 	return nil
@@ -118,7 +122,7 @@ func (t *Table[T]) FindGrant(txn *Txn[T], key []byte) *Request[T] {
 				return grant
 			}
 		}
-	} else if l := t.findLock(key); l != nil {
+	} else if l := t.locks.Get(viewKey(key)); l != nil {
 		return l.findGrant(txn)
 	}
 	return nil
@@ -138,7 +142,7 @@ func (r *Request[T]) FindBlockingGrant(holder *Txn[T]) *Request[T] {
 func (t *Table[T]) TryAcquire(txn *Txn[T], key []byte, mode model.Mode, number uint32) *Request[T] {
 	assert(txn.Wait == nil, "TryAcquire: txn already waits")
 	hash := t.locks.HashKey(viewKey(key))
-	l := t.locks.GetHashed(hash, viewKey(key))
+	l := t.locks.GetHashed(hash, viewKey(key)).markFound()
 	if l == nil {
 		return t.addLock(hash, viewKey(key)).grantFirst(txn, mode, number)
 	}
@@ -156,7 +160,7 @@ func (t *Table[T]) TryAcquire(txn *Txn[T], key []byte, mode model.Mode, number u
 
 // Restore adds a grant of key, which txn does not hold, without checking for conflicts.
 func (t *Table[T]) Restore(txn *Txn[T], key string, mode model.Mode, number uint32) *Request[T] {
-	if l := t.locks.Get(key); l != nil {
+	if l := t.locks.Get(key).markFound(); l != nil {
 		return l.grant(&Request[T]{Txn: txn, Number: number, Mode: mode, lock: l})
 	}
 	return t.addLock(t.locks.HashKey(key), key).grantFirst(txn, mode, number)
@@ -166,7 +170,7 @@ func (t *Table[T]) Restore(txn *Txn[T], key string, mode model.Mode, number uint
 func viewKey(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
 
 func (t *Table[T]) findLock(key []byte) *lock[T] {
-	return prefetch.LoadObject(t.locks.Get(viewKey(key)))
+	return prefetch.LoadObject(t.locks.Get(viewKey(key))).markFound()
 }
 
 // PrefetchLock is a hint that key is about to be requested.
@@ -188,7 +192,7 @@ func (t *Table[T]) PrefetchRelease(txn *Txn[T]) {
 
 // addLock adds a lock without holders. It does not retain key.
 func (t *Table[T]) addLock(hash uint64, key string) *lock[T] {
-	l := new(lock[T])
+	l := t.Pool.allocateLock()
 	l.hash, l.holders = hash, l.inlineHolders[:0]
 	if len(key) <= len(l.inlineKey) {
 		l.key = viewKey(append(l.inlineKey[:0], key...))
@@ -207,6 +211,7 @@ func (l *lock[T]) grantFirst(txn *Txn[T], mode model.Mode, number uint32) *Reque
 // Release removes all grants of txn. Waiters are granted by the next GrantWaiters.
 func (t *Table[T]) Release(txn *Txn[T]) {
 	assert(txn.Wait == nil, "Release: txn still waits")
+	t.Pool.retireLocks(txn)
 	for _, grant := range txn.Grants {
 		t.removeHolder(grant)
 	}
@@ -216,7 +221,7 @@ func (t *Table[T]) Release(txn *Txn[T]) {
 // ReleaseLast removes the last of txn.Grants. Waiters are granted by the next GrantWaiters.
 func (t *Table[T]) ReleaseLast(txn *Txn[T]) {
 	assert(txn.Wait == nil, "ReleaseLast: txn still waits")
-	lastIndex := len(txn.Grants) - 1
+	lastIndex := len(txn.Share().Grants) - 1
 	t.removeHolder(txn.Grants[lastIndex])
 	txn.Grants[lastIndex], txn.Grants = nil, txn.Grants[:lastIndex]
 }

@@ -41,7 +41,7 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 	id, owner := request.Txn, request.Owner
 	p.txns.watermarks.observeSerial(owner.GetCoordinator(id), request.Serial)
 	isPrimary := request.Primary == p.env.shard && len(request.Writes) > 0
-	switch txn := p.txns.find(id); {
+	switch txn := p.txns.borrow(id); {
 	case request.Staging == wire.StagingOnly:
 		if canContinue(txn, request.Token) && txn.State.owner == owner && p.coversWrites(txn, request.Writes) && !p.isRefused(request) {
 			p.primary.early.stageCommit(txn, request)
@@ -71,14 +71,14 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 		// The transaction stays until its coordinator's release, so that a repeated request gets the same answer.
 		p.env.sendCommitReply(id, owner, wire.CommitKeyNotLocked)
 	case txn.State.predecessors.contains((*stagedCommit).isPending) && !seededbug.IsActive(seededbug.CommitBeforePredecessor):
-		p.stager.deferRequest(txn, makeDeferredMessage(message.from, message.envelope))
+		p.stager.deferRequest(txn.Share(), makeDeferredMessage(message.from, message.envelope))
 		if request.Staging == wire.StagingAllowed && txn.State.phase == phaseIdle {
 			p.primary.early.stageCommit(txn, request)
 		}
 	case len(request.Writes) == 0 && request.HasClaimableRead && p.hasPrimary(request):
-		p.castReplicatedVote(txn, request.Primary)
+		p.castReplicatedVote(txn.Share(), request.Primary)
 	case len(request.Writes) == 0 && request.HasClaimableRead:
-		p.releaser.endWhenRevoked(txn, model.OutcomeOpen)
+		p.releaser.endWhenRevoked(txn.Share(), model.OutcomeOpen)
 		p.votes.castVote(txn, false)
 	case len(request.Writes) == 0:
 		// The transaction held all its locks when the commit began, so it can be ordered at that instant.
@@ -186,7 +186,7 @@ func (p *commitParticipant) startPrepare(txn *transaction, request *wire.CommitR
 }
 
 func (p *commitParticipant) finishPrepare(id model.TxnID) {
-	if txn := p.txns.find(id); txn != nil && txn.State.isLiveIn(phasePreparing) {
+	if txn := p.txns.borrow(id); txn != nil && txn.State.isLiveIn(phasePreparing) {
 		txn.State.finishPrepare()
 		p.txns.held.retryRequests(id)
 		p.env.recorder.append(eventlog.Record{Type: eventlog.Prepare, Txn: id})
@@ -276,14 +276,14 @@ func isAwaitingDecision(txn *transaction) bool {
 
 // handleDecision obeys only the primary of the prepare. The log gets at most one command that ends a prepare.
 func (p *commitParticipant) handleDecision(decision *wire.Decision, message deferredMessage) {
-	txn := p.txns.find(decision.Txn)
+	txn := p.txns.borrow(decision.Txn)
 	isPrepared := txn != nil && txn.State.isLiveIn(phasePrepared) && txn.State.primary == decision.Shard && !p.hasUnappliedAbort(txn.ID)
 	switch {
 	case isPrepared && decision.IsCommitted && p.sums.deferUntilLoaded(txn, message):
 	case isPrepared && decision.IsCommitted:
 		p.commitPrepared(txn, decision.Shard)
 	case isPrepared:
-		p.abortPrepared(txn, model.OutcomeLockLost)
+		p.abortPrepared(txn.Share(), model.OutcomeLockLost)
 	case decision.IsCommitted && !p.hasUnappliedCommit(decision.Txn):
 		// A deposed leader also lacks the prepares of its successor, and the primary forgets an acknowledged decision.
 		id, primary := decision.Txn, decision.Shard

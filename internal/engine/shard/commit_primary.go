@@ -35,7 +35,7 @@ func (p *commitPrimary) startCommit(txn *transaction, request *wire.CommitReques
 }
 
 func (p *commitPrimary) finishCommit(id model.TxnID) {
-	txn := p.txns.find(id)
+	txn := p.txns.borrow(id)
 	p.early.finishCommit(txn)
 	p.releaser.endTxn(txn, model.OutcomeCommitted)
 	p.announceDecision(id)

@@ -54,7 +54,7 @@ func (r *earlyReleaser) stageCommit(txn *transaction, request *wire.CommitReques
 		r.stager.hasSpace() && slices.ContainsFunc(txn.Grants, (*lockRequest).HasWaiters) &&
 		!txn.State.predecessors.contains((*stagedCommit).isLost) {
 		txn.State.stageCommit()
-		r.stager.addCommit(txn, request)
+		r.stager.addCommit(txn.Share(), request)
 		if hasUnwrittenGrant(txn, request.Writes) { // The next holder of that row can commit without txn.
 			r.tokens.endToken(txn.State.token)
 		}

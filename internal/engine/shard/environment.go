@@ -4,6 +4,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/locktable"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/routing"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
@@ -44,6 +45,7 @@ type buffers struct {
 	valueBytes                   []byte
 	sums                         []byte
 
+	lockPool   locktable.Pool[txnState]
 	prefetcher prefetcher
 }
 

@@ -98,7 +98,7 @@ func (t *table) measureGrants(maxBytes int) (sizeBytes int) {
 	if minBytes := t.locks.GetLockCount() * minGrantImageBytes; minBytes > maxBytes {
 		return minBytes
 	}
-	for _, txn := range t.txns.list {
+	for _, txn := range t.txns.shareAll() {
 		for _, grant := range txn.Grants {
 			if sizeBytes += max(minGrantImageBytes, len(grant.GetKey())); sizeBytes > maxBytes {
 				return sizeBytes
@@ -178,7 +178,7 @@ func (r *replica) runInTerm(isLong bool, work, done func()) {
 
 // invalidateLostReaders replaces the tokens of those who have read a lost staged commit, because an image has no predecessors (P5).
 func (t *table) invalidateLostReaders() {
-	for _, txn := range t.txns.list {
+	for _, txn := range t.txns.shareAll() {
 		if txn.State.predecessors.contains((*stagedCommit).isLost) {
 			t.txns.lastToken++
 			txn.State.token = t.txns.lastToken

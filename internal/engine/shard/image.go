@@ -77,7 +77,7 @@ func (t *table) makeImage() *stored.TableImage {
 	image := &stored.TableImage{
 		Epoch: t.epoch, LastToken: t.txns.lastToken, Watermarks: t.txns.watermarks.makeImages(), Search: t.detector.GetSearchState(),
 	}
-	for _, txn := range t.txns.list {
+	for _, txn := range t.txns.shareAll() {
 		image.Txns = append(image.Txns, makeTxnImage(txn))
 	}
 	image.Conflicts = t.replier.listRecentConflicts()
@@ -147,7 +147,7 @@ func restoreLocks(image *stored.TableImage) restoredLocks {
 // restoreImage completes a table that has only the restoreLocks of image.
 func (t *table) restoreImage(image *stored.TableImage) {
 	fences := t.replica.state.fences
-	for _, txn := range t.txns.list {
+	for _, txn := range t.txns.shareAll() {
 		t.restoreTxn(txn, fences[txn.ID] != nil)
 	}
 	for _, conflict := range image.Conflicts {

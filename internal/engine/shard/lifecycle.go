@@ -60,6 +60,8 @@ const (
 	// statusEnding keeps its locks and its wait until no resolution pins them.
 	statusEnding
 	statusEnded
+	// statusRecycled marks the content of a locktable.Pool in tests.
+	statusRecycled
 )
 
 func (p txnPhase) String() string {
@@ -74,11 +76,24 @@ func (s txnStatus) String() string {
 	return [...]string{statusLive: "live", statusReleased: "released", statusEnding: "ending", statusEnded: "ended"}[s]
 }
 
-func (s *txnState) isReleased() bool { return s.status == statusReleased || s.status == statusEnded }
+func poisonTxn(txn *transaction) { *txn = transaction{State: txnState{status: statusRecycled}} }
 
-func (s *txnState) isEnded() bool { return s.status == statusEnding || s.status == statusEnded }
+func (s *txnState) getStatus() txnStatus {
+	if s.status == statusRecycled {
+		panic("a transaction was kept without a call of Share")
+	}
+	return s.status
+}
 
-func (s *txnState) isLiveIn(phase txnPhase) bool { return s.status == statusLive && s.phase == phase }
+func (s *txnState) isReleased() bool {
+	return s.getStatus() == statusReleased || s.status == statusEnded
+}
+
+func (s *txnState) isEnded() bool { return s.getStatus() == statusEnding || s.status == statusEnded }
+
+func (s *txnState) isLiveIn(phase txnPhase) bool {
+	return s.getStatus() == statusLive && s.phase == phase
+}
 
 // isRequestGranted reports whether the last request has its rows, although its reply may be pending.
 func (s *txnState) isRequestGranted() bool { return s.phase == phaseIdle || s.phase == phasePrepared }
@@ -110,7 +125,7 @@ func canCommit(txn *transaction, token uint64) bool {
 // mayBeOpen reports whether nothing on this shard shows that the locks of txn have ended or are about to.
 func mayBeOpen(txn *transaction) bool {
 	state := &txn.State
-	return state.status == statusLive && state.phase != phaseCertifying && state.phase != phaseFailed && !state.hasEndedAtCoordinator
+	return state.getStatus() == statusLive && state.phase != phaseCertifying && state.phase != phaseFailed && !state.hasEndedAtCoordinator
 }
 
 func (s *txnState) assertTransition(name string, isValid bool) {

@@ -154,7 +154,7 @@ func (s *livenessSweeper) startSweep(shards map[uint32]model.ShardID) {
 func (s *livenessSweeper) expireTxns(owners map[uint32]*ownerRecord) {
 	minAge := seededbug.SelectValue[uint32](seededbug.SlowTxnKilled, 1, liveness.SweepsPerTimeout)
 	var expired []*transaction
-	for index, txn := range s.txns.list {
+	for index, txn := range s.txns.shareAll() {
 		prefetch.LoadAhead(s.txns.list, index, 1)
 		switch owner := owners[getCoordinator(txn)]; {
 		case owner == nil || txn.State.isEnded():

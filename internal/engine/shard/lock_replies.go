@@ -139,7 +139,7 @@ type grantRead struct {
 }
 
 func newGrantRead(txn *transaction, keys [][]byte) *grantRead {
-	read := &grantRead{txn: txn, request: txn.State.request.number, keys: make([]string, len(keys))}
+	read := &grantRead{txn: txn.Share(), request: txn.State.request.number, keys: make([]string, len(keys))}
 	for index, key := range keys {
 		read.keys[index] = string(key)
 	}

@@ -49,7 +49,7 @@ func (a *lockAcquirer) handleRequest(request *wire.LockRequest) {
 	if request.Serial <= highestSerial && !seededbug.IsActive(seededbug.AcceptLateDelegation) { // It may follow its recall or its withdrawal.
 		request.Delegation = nil
 	}
-	switch txn := a.txns.find(id.Txn); {
+	switch txn := a.txns.borrow(id.Txn); {
 	case !isWellFormed(request):
 		a.replier.sendRefusal(id, request.Owner, model.OutcomeInvalidArgument)
 	case txn == nil && request.Token == 0 && request.Serial <= highestSerial:
@@ -141,6 +141,7 @@ func (a *lockAcquirer) deferWhilePinned(txn *transaction, request *wire.LockRequ
 		return false
 	}
 	repeat := &wire.RepeatRequest{Wait: request.Wait, Shard: a.env.shard}
+	txn.Share()
 	a.waits.detector.RunWhenUnpinned(txn.ID, func() { a.env.context.SendToCoordinator(getCoordinator(txn), repeat) })
 	return true
 }
@@ -175,7 +176,7 @@ func (a *lockAcquirer) acquireLocks(txn *transaction, request *wire.LockRequest)
 		a.replier.sendGrant(txn, nil)
 	case request.NoWait:
 		txn.State.deferRequest()
-		a.noWait.addRequest(txn, request)
+		a.noWait.addRequest(txn.Share(), request)
 	default:
 		a.waits.startWait(txn, request)
 	}
@@ -201,6 +202,7 @@ func (a *lockAcquirer) grantFreeKeys(txn *transaction, request *wire.LockRequest
 			break
 		}
 		if grant.Mode == model.Increment && grant.Reservation == nil {
+			txn.Share() // Its account keeps the key.
 			addReservation(grant, request.Changes[index])
 		}
 		if grant.Number == number && grant.Since <= startedAt {
@@ -251,7 +253,7 @@ func (a *lockAcquirer) repeatReply(txn *transaction, request *wire.LockRequest) 
 		a.waits.raiseRankFloor(request.Wait, request.Floor)
 		a.waits.sendWaitNotice(txn)
 	case phaseDeferred:
-		a.noWait.addRequest(txn, request)
+		a.noWait.addRequest(txn.Share(), request)
 	case phaseFailed:
 		a.replier.sendFailure(txn)
 	case phaseIdle:

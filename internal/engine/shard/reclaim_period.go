@@ -3,6 +3,7 @@ package shard
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -99,7 +100,7 @@ func (p *reclaimPeriod) observeGrant(grant *lockRequest) {
 		if mode == model.Increment { // Its test did not count the reservations that are still to be claimed.
 			mode = model.Exclusive
 		}
-		p.raiseModes(grant.GetKey(), rowModes{granted: mode})
+		p.raiseModes(strings.Clone(grant.GetKey()), rowModes{granted: mode})
 	}
 }
 

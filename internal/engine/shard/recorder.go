@@ -83,6 +83,7 @@ func makeWaitRecord(wait *lockRequest, priority uint8, age model.Timestamp) even
 
 // FlushEvents ends a loop iteration for the event log, and starts a new segment with the open tables.
 func (s *Set) FlushEvents() {
+	s.buffers.lockPool.Recycle(poisonTxn)
 	if s.roundCount++; !s.options.Events.Flush() {
 		return
 	}
@@ -104,7 +105,7 @@ func (t *table) recordContent(isNewSegment bool) model.Timestamp {
 	events.append(eventlog.Record{
 		Type: eventlog.TableOpen, Carried: isNewSegment, Term: t.openTerm, Epoch: t.epoch, Voters: t.replica.group.GetReplicaNodes(),
 	})
-	for _, txn := range t.txns.list {
+	for _, txn := range t.txns.shareAll() {
 		if txn.State.isReleased() {
 			continue
 		}

@@ -65,7 +65,7 @@ func (r *lockReleaser) endToken(txn *transaction) {
 
 func (r *lockReleaser) releaseWhenUnpinned(txn *transaction, outcome model.Outcome) {
 	if r.detector.IsPinned(txn.ID) {
-		r.detector.RunWhenUnpinned(txn.ID, func() { r.releaseWhenUnpinned(txn, outcome) })
+		r.detector.RunWhenUnpinned(txn.Share().ID, func() { r.releaseWhenUnpinned(txn, outcome) })
 		return
 	}
 	if txn.Wait != nil {
@@ -98,6 +98,7 @@ func (r *lockReleaser) freeRows(txn *transaction) {
 		return
 	}
 	r.queuedCount++
+	txn.Share()
 	r.largeReleases.add(func() {
 		r.queuedCount--
 		r.freeRowsNow(txn)

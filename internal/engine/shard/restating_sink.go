@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -41,6 +42,7 @@ func (s *restatingSink) Append(record *eventlog.Record) {
 		return
 	}
 	kept := *record
+	kept.Key = strings.Clone(kept.Key)
 	kept.Voters, kept.Cycle, kept.Shards = slices.Clone(kept.Voters), slices.Clone(kept.Cycle), slices.Clone(kept.Shards)
 	if kept.EncodedCertificate != nil {
 		kept.EncodedCertificate = new(slices.Clone(*kept.EncodedCertificate))

@@ -88,7 +88,7 @@ func (k *holdKeeper) startHold(from caller, request *wire.SnapshotControl) {
 		hold.startTime, hold.deferredTxns = k.env.context.Now(), map[model.TxnID]bool{}
 	}
 	byCoordinator := map[uint32][]model.TxnID{}
-	for _, txn := range k.txns.list {
+	for _, txn := range k.txns.shareAll() {
 		if mayWrite(txn, request.Prefix) {
 			hold.orderedTxns = append(hold.orderedTxns, txn)
 			byCoordinator[getCoordinator(txn)] = append(byCoordinator[getCoordinator(txn)], txn.ID)

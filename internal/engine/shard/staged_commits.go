@@ -146,7 +146,7 @@ func (s *commitStager) readStaged(reader *transaction, key string) (value model.
 		return model.Value{}, false
 	}
 	if state := &reader.State; !state.predecessors.contains(func(other *stagedCommit) bool { return other == commit }) {
-		state.predecessors, commit.readers = &predecessorList{commit, state.predecessors}, append(commit.readers, reader)
+		state.predecessors, commit.readers = &predecessorList{commit, state.predecessors}, append(commit.readers, reader.Share())
 	}
 	return value, true
 }

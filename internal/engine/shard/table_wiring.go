@@ -15,6 +15,7 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 		stats: &set.stats, buffers: r.buffers, recorder: r.recorder, markDirty: r.markDirty, isCurrent: true,
 	}
 	t := &table{replica: r, env: env, epoch: epoch, openTerm: r.term, openIndex: openIndex, locks: locks, txns: txns}
+	locks.Pool, txns.pool = &r.buffers.lockPool, &r.buffers.lockPool
 	t.detector = newDetector(t, set.scheduler)
 	t.proposer = &proposer{env: env, group: r.group}
 	t.lease = &leaseExtender{env: env, group: r.group, state: &r.state, proposer: t.proposer, proposed: r.state.leaseExtension}

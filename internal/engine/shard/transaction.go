@@ -148,8 +148,10 @@ func getLastRequestID(txn *transaction) model.WaitID {
 
 // txnRegistry has the transactions of one table.
 type txnRegistry struct {
-	byID       flatmap.TxnMap[model.TxnID, *transaction]
-	list       []*transaction // the same transactions, in a deterministic order
+	byID flatmap.TxnMap[model.TxnID, *transaction]
+	// list has the same transactions, in a deterministic order. A caller that keeps one, or one of its keys, uses shareAll.
+	list       []*transaction
+	pool       *locktable.Pool[txnState]
 	lastToken  uint64
 	watermarks watermarks
 	// owners has a record for the coordinator of each transaction. A sweep deletes the others.
@@ -158,8 +160,20 @@ type txnRegistry struct {
 	held        heldRequests
 }
 
-// find returns nil if the table has no such transaction.
-func (r *txnRegistry) find(id model.TxnID) *transaction { return r.byID.Get(id) }
+// find returns nil if the table has no such transaction. The caller may keep the result.
+func (r *txnRegistry) find(id model.TxnID) *transaction { return r.borrow(id).Share() }
+
+// borrow is find for the steps of an uncontended transaction, whose memory is reused after its end.
+// Whatever keeps the result beyond the current message must call its Share; see locktable.Pool.
+func (r *txnRegistry) borrow(id model.TxnID) *transaction { return r.byID.Get(id) }
+
+// shareAll returns list.
+func (r *txnRegistry) shareAll() []*transaction {
+	for _, txn := range r.list {
+		txn.Share()
+	}
+	return r.list
+}
 
 // findWait returns nil unless the request id is queued.
 func (r *txnRegistry) findWait(id model.WaitID) *lockRequest {
@@ -172,24 +186,29 @@ func (r *txnRegistry) findWait(id model.WaitID) *lockRequest {
 // wasEndedByCoordinator reports whether a transaction kept the locks of token until a message of its own coordinator
 // ended it. If that coordinator still waits for a vote, the message was an earlier copy of its commit request.
 func (r *txnRegistry) wasEndedByCoordinator(id model.TxnID, owner model.Owner, token, restoredEpoch uint64) bool {
-	if txn := r.find(id); txn != nil && !txn.State.isEnded() {
+	if txn := r.borrow(id); txn != nil && !txn.State.isEnded() {
 		return false
 	}
 	isFromThisEpoch := max(token>>tokenEpochShift, restoredEpoch) == r.lastToken>>tokenEpochShift && token <= r.lastToken
 	return isFromThisEpoch && !r.watermarks.mayBeRevoked(owner.GetCoordinator(id), token)
 }
 
-// create adds an idle transaction with a new token.
+// create adds an idle transaction with a new token. The result is borrowed.
 func (r *txnRegistry) create(id model.TxnID, owner model.Owner, label string) *transaction {
 	r.lastToken++
-	return r.add(id, txnState{token: r.lastToken, label: label, owner: owner})
+	txn := r.pool.NewTxn(id)
+	txn.State = txnState{token: r.lastToken, label: label, owner: owner}
+	return r.insert(txn)
 }
 
 func (r *txnRegistry) add(id model.TxnID, state txnState) *transaction {
-	txn := &transaction{ID: id, State: state}
+	return r.insert(&transaction{ID: id, State: state})
+}
+
+func (r *txnRegistry) insert(txn *transaction) *transaction {
 	txn.State.listIndex = int32(len(r.list))
-	r.byID.Set(id, txn)
-	r.setOwner(txn, state.owner)
+	r.byID.Set(txn.ID, txn)
+	r.setOwner(txn, txn.State.owner)
 	r.list = append(r.list, txn)
 	return txn
 }
@@ -205,6 +224,7 @@ func (r *txnRegistry) removeIfDone(txn *transaction) {
 		r.list = r.list[:lastIndex]
 		r.byID.Delete(txn.ID)
 		r.removeFromOwner(txn)
+		r.pool.RetireTxn(txn)
 	}
 }
 

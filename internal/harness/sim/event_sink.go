@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
@@ -50,6 +51,8 @@ func newEventSink(l *eventLoop) *eventSink {
 
 // Append implements eventlog.Sink.
 func (s *eventSink) Append(record *eventlog.Record) {
+	record = new(*record) // The oracles keep its key.
+	record.Key = strings.Clone(record.Key)
 	s.timestamps = append(s.timestamps, record.Timestamp)
 	s.lastTimestamp = record.Timestamp
 	if s.recording != nil {

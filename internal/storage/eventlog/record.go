@@ -107,7 +107,7 @@ type Record struct {
 
 // Sink is an event loop's handle on its stream. No method blocks, and callbacks run on the loop.
 type Sink interface {
-	// Append buffers record and does not retain it.
+	// Append buffers record. It retains neither that nor the bytes of its Key.
 	Append(record *Record)
 	// Sync calls done once every record with a Timestamp up to through is durable.
 	// If they already are, it calls done before it returns.
