@@ -45,3 +45,21 @@ func TestRecoveringReplicaIsNoPartOfAQuorum(t *testing.T) {
 		{name: "beside an unrelated fault", violated: violated, build: breakBesideRecovery(1, time.Minute, 4)},
 	})
 }
+
+func TestFiveVotersKeepTheirQuorumBesideTwoFaults(t *testing.T) {
+	// The leaders, nodes 1 and 2, have no fault.
+	breakAfterKills := func(voters []model.NodeID, faultyNodes ...model.NodeID) func(*scenario) {
+		return func(s *scenario) {
+			s.recordVoters(0, 1, 2, 3, 4, 5)
+			s.recordVoters(1, voters...)
+			breakAfterFault("kill", 0, faultyNodes...)(s)
+		}
+	}
+	five, violated, isExcused := []model.NodeID{2, 1, 3, 4, 5}, []Promise{P3}, requireExcuse("kill of quorum", 5*time.Second)
+	runScenarioTests(t, []scenarioTest{
+		{name: "two of five", violated: violated, build: breakAfterKills(five, 4, 5)},
+		{name: "three of five", build: breakAfterKills(five, 3, 4, 5), checkReport: isExcused},
+		{name: "a demoted voter and one of four", violated: violated, build: breakAfterKills(five[:4], 4, 5)},
+		{name: "two of four", build: breakAfterKills(five[:4], 3, 4), checkReport: isExcused},
+	})
+}

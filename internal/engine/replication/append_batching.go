@@ -10,6 +10,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/backbone"
+	"github.com/edgechase/edgechase/internal/engine/replication/rejoin"
 )
 
 const (
@@ -48,7 +49,7 @@ func (s *appendStream) deferAppend(message *raftpb.Message) (isDeferred bool) {
 func (s *appendStream) isSpare() bool {
 	voters := s.leader.log.membership.Voters
 	// A learner must catch up to be promoted.
-	return slices.Contains(voters, s.node) && hasQuorum(voters, func(node model.NodeID) bool {
+	return slices.Contains(voters, s.node) && rejoin.HasQuorum(voters, func(node model.NodeID) bool {
 		if own := s.leader.streams.get(node); node == s.leader.env.self {
 			return !own.lacksCredit && own.backlogBytes == 0
 		}

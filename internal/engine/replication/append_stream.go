@@ -11,6 +11,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/health"
+	"github.com/edgechase/edgechase/internal/engine/replication/rejoin"
 	"github.com/edgechase/edgechase/internal/engine/replication/retention"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage"
@@ -249,7 +250,7 @@ func (s *appendStream) sendBacklog() backlogResult {
 // table, or its handover. New values still wait for credit, so that happens only after a failure, an election or a transfer.
 func (s *appendStream) isBacklogBlockingShard() bool {
 	leader, voters := s.leader, s.leader.log.membership.Voters
-	return s.node == leader.transfer.target || slices.Contains(voters, s.node) && !hasQuorum(voters, func(node model.NodeID) bool {
+	return s.node == leader.transfer.target || slices.Contains(voters, s.node) && !rejoin.HasQuorum(voters, func(node model.NodeID) bool {
 		other := leader.streams.get(node)
 		if node == leader.env.self || other.backlogBytes > 0 {
 			return other.backlogBytes == 0

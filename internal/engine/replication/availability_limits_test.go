@@ -10,7 +10,7 @@ import (
 )
 
 // The restarted replica cannot tell whether its disk is an old copy that lacks commits which only the dead one has.
-func TestCrashBesideADeadReplicaLeavesTheShardServing(t *testing.T) {
+func TestCrashBeforeADemotionLeavesTheShardServing(t *testing.T) {
 	c := newSettledCluster(t, 1, 3, 1)
 	c.getNode(3).crash()
 	c.runFor(time.Second)
@@ -19,7 +19,7 @@ func TestCrashBesideADeadReplicaLeavesTheShardServing(t *testing.T) {
 	wasServing := c.areAllShardsServing()
 	c.getNode(3).start()
 	c.requireConvergence()
-	knownissue.ExpectFailure(t, "A crash beside a dead replica stops the shard", func(t require.TestingT) {
+	knownissue.ExpectFailure(t, "A crash within 10 s of the death of another replica stops the shard", func(t require.TestingT) {
 		require.True(t, wasServing)
 	})
 }

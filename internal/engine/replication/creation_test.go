@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/rejoin"
 )
 
 func createAllShards(host *Host) {
@@ -47,7 +48,7 @@ func TestFirstElectionWaitsForTheFirstSyncOfEachVoter(t *testing.T) {
 		c := newTestCluster(t, 1, 3, 1)
 		stalled := c.getNode(stalledID)
 		stalled.disk.log.SetStalled(true)
-		c.waitUntil(5*time.Second, func() bool { return stalled.host.findReplica(0).recovery.phase == recoveryComplete })
+		c.waitUntil(5*time.Second, func() bool { return stalled.host.findReplica(0).recovery.phase == rejoin.PhaseComplete })
 		c.runFor(2 * time.Second)
 		require.Zero(t, c.sumStats().ElectionsWon, "node %d is stalled", stalledID)
 		stalled.disk.log.SetStalled(false)

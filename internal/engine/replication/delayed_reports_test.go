@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/rejoin"
 )
 
 // restartWithLaggingReplica restarts all nodes with intact disks, and returns the replica of node 3 once it is catching up.
@@ -16,7 +17,7 @@ func (c *testCluster) restartWithLaggingReplica() *replica {
 	clear(c.cutLinks)
 	c.restartAfter(keepDisk, 1, 2, 3)
 	lagging := c.getNode(3).host.findReplica(0)
-	for deadline := c.now + 5*time.Second; lagging.recovery.phase != recoveryCatchingUp; c.runFor(10 * time.Microsecond) {
+	for deadline := c.now + 5*time.Second; lagging.recovery.phase != rejoin.PhaseCatchingUp; c.runFor(10 * time.Microsecond) {
 		require.Less(c.t, c.now, deadline)
 	}
 	return lagging
@@ -38,7 +39,7 @@ func TestWatermarkThatOvertakesReportsStopsNoShard(t *testing.T) {
 	lagging := c.restartWithLaggingReplica()
 	wasBehindCommit, wasUnreadable := false, false
 	c.delayMainLane(3, func() {
-		if lagging.recovery.phase == recoveryCatchingUp && lagging.recovery.lacksCommit(lagging.recovery.witnesses.buildSurvey()) {
+		if survey := lagging.recovery.buildSurvey(); lagging.recovery.phase == rejoin.PhaseCatchingUp && survey.LacksCommit(survey.GetKnownCommit()) {
 			wasBehindCommit = true
 		}
 		require.Zero(t, c.sumStats().DataLostReplicas)
@@ -54,7 +55,7 @@ func TestWatermarkThatOvertakesReportsStopsNoReplica(t *testing.T) {
 	c := newSettledCluster(t, 1, 3, 1)
 	c.restartAfter(func(n *testNode) { n.mainLaneDelay = 4 * time.Second }, 3)
 	restarted := c.getNode(3).host.findReplica(0)
-	c.waitUntil(10*time.Second, func() bool { return restarted.recovery.phase == recoveryCollecting })
+	c.waitUntil(10*time.Second, func() bool { return restarted.recovery.phase == rejoin.PhaseCollecting })
 	c.runFor(100 * time.Millisecond)
 	c.moveLeader(2)
 	c.delayMainLane(3, func() {

@@ -19,8 +19,8 @@
 //	  ├ durableState          term, vote and newest membership; writes storage.Log
 //	  └ replica               connects the parts below, and owns their lifecycle
 //	    ├ replicaLog          entries, and the memberships in them; older ones are in a retention.Log
-//	    ├ peerSet             sends messages; keeps incarnations apart
-//	    ├ recovery            decides, from its witnessSet's survey, when the replica may join
+//	    ├ peerSet             sends messages; keeps incarnations apart, also through relays
+//	    ├ recovery            lets the replica join once package rejoin accepts its witnessSet's reports
 //	    ├ tokenIssuer         leaves a restartToken with one voter at a clean stop
 //	    ├ election            decides when to campaign and vote
 //	    ├ applier             the StateMachine and its rows

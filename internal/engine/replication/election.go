@@ -187,19 +187,31 @@ func getCandidatePosition(request *raftpb.Message) position {
 	return position{Term: request.LogTerm, Index: request.Index}
 }
 
+// canVoteFor refuses a former voter, which may hold a vote that a restarted replica has forgotten.
+// The query gives the newer membership to whichever of the two lacks it.
+func (e *election) canVoteFor(request *raftpb.Message) bool {
+	if candidate := model.NodeID(request.From); !slices.Contains(e.log.state.newestMembership.Voters, candidate) {
+		e.peers.sendQueryOncePerTick(e.peers.get(candidate))
+		return false
+	}
+	return e.recovery.canVoteFor(getCandidatePosition(request))
+}
+
 // admitMessage handles a message about an election, and reports whether the library is to see it too.
 func (e *election) admitMessage(message *raftpb.Message) bool {
 	switch message.Type {
 	case raftpb.MsgPreVote:
 		e.recordCompetingPreVote(message)
-		return e.recovery.canVoteFor(getCandidatePosition(message)) && !e.hasLiveLeader()
+		return !e.hasLiveLeader() && e.canVoteFor(message)
 	case raftpb.MsgPreVoteResp:
 		return message.Reject || !e.isYielding
 	case raftpb.MsgVote:
-		return e.recovery.canVoteFor(getCandidatePosition(message))
+		return e.canVoteFor(message)
 	case raftpb.MsgVoteResp:
 		if message.Reject {
 			e.shortenCandidacy()
+		} else {
+			e.peers.get(model.NodeID(message.From)).voteTerm = message.Term
 		}
 		return true
 	case raftpb.MsgTimeoutNow:

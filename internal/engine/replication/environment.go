@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
@@ -57,8 +59,8 @@ func (e *environment) sendMessage(node model.NodeID, shard model.ShardID, messag
 	e.context.SendOnLane(node, lane, wire.Route(shard), message)
 }
 
-func (e *environment) getRebuildTicks() int {
-	return int(e.cluster.Timers.Rebuild / e.cluster.Timers.Heartbeat)
+func (e *environment) countTicks(duration time.Duration) int {
+	return int(duration / e.cluster.Timers.Heartbeat)
 }
 
 // assertInvariant stops the process, because a replica with a broken invariant could lose commits.

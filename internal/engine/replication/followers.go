@@ -8,6 +8,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
+	"github.com/edgechase/edgechase/internal/engine/replication/rejoin"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
@@ -40,6 +41,10 @@ type follower struct {
 	isBehindLog          bool   // it needs an entry that the leader no longer has
 	matchIndex           uint64 // as of the last tick
 	copy                 copyProgress
+	tokenIssuer          model.NodeID // see peerSet.findTokenIssuer
+	// rejoinTimeoutTick delays the demotion of a member that has just started, and so answers no heartbeat yet.
+	rejoinTimeoutTick int
+	lagTrend          lagTrend
 	// The indexes of its memberHolds. copyHeldIndex is 0 if it has only one.
 	heldIndex, copyHeldIndex uint64
 	// ineligibleTicks is what remains of transferBackoffTicks.
@@ -87,7 +92,7 @@ func (s *followerSet) get(node model.NodeID) *follower {
 
 // hasQuorum reports whether the leader and the followers that satisfy isCounted are a quorum of voters.
 func (s *followerSet) hasQuorum(voters []model.NodeID, isCounted func(*follower) bool) bool {
-	return hasQuorum(voters, func(node model.NodeID) bool { return node == s.env.self || isCounted(s.get(node)) })
+	return rejoin.HasQuorum(voters, func(node model.NodeID) bool { return node == s.env.self || isCounted(s.get(node)) })
 }
 
 // selectNodes returns those of nodes, other than the leader, that satisfy isSelected.
@@ -100,22 +105,13 @@ func (s *followerSet) selectNodes(nodes []model.NodeID, isSelected func(*followe
 	return selected
 }
 
-// findAbsentVoter returns a voter that is silent, or else one that lags, or else a damaged one, or 0.
-// While entries commit, at most one voter of three or four is silent or lags.
-func (s *followerSet) findAbsentVoter() model.NodeID {
+// listAbsentVoters returns the voters that are silent, lag or are damaged.
+func (s *followerSet) listAbsentVoters() []model.NodeID {
 	maxLaggingTicks := max(int(maxLagDuration/s.env.cluster.Timers.Heartbeat), maxResponseTicks)
-	for _, isAbsent := range []func(*follower) bool{
-		func(f *follower) bool { return f.unresponsiveTicks > maxResponseTicks },
-		func(f *follower) bool {
-			return f.laggingTicks > maxLaggingTicks || !f.wasCaughtUp && f.laggingTicks > maxResponseTicks
-		},
-		func(f *follower) bool { return f.damage != storage.DamageNone },
-	} {
-		if nodes := s.selectNodes(s.log.membership.Voters, isAbsent); nodes != nil {
-			return nodes[0]
-		}
-	}
-	return 0
+	return s.selectNodes(s.log.membership.Voters, func(f *follower) bool {
+		isLagging := f.laggingTicks > maxLaggingTicks || !f.wasCaughtUp && f.laggingTicks > maxResponseTicks
+		return f.unresponsiveTicks > maxResponseTicks || isLagging || f.damage != storage.DamageNone
+	})
 }
 
 // handleHeartbeatResponse handles a response of this term, and reports whether the library is to see it too.
@@ -129,7 +125,7 @@ func (s *followerSet) handleHeartbeatResponse(node model.NodeID, sendTime time.D
 		sender.acceptsLeadership = fields.AcceptsLeadership
 		sender.isOccupied = fields.IsOccupied
 		sender.damage, sender.copy = fields.Damage, fields.Copy
-		sender.health = fields.Health
+		sender.health, sender.tokenIssuer = fields.Health, fields.TokenIssuer
 		s.hasNewResponse = true
 		if s.hasQuorum(s.log.membership.Voters, func(f *follower) bool { return f.acknowledgedSendTime >= sendTime }) {
 			s.extendLease(sendTime)
@@ -168,6 +164,7 @@ func (s *followerSet) runTick() {
 		if f.laggingTicks++; f.isCaughtUp {
 			f.wasCaughtUp, f.laggingTicks = true, 0
 		}
+		f.lagTrend.runTick(f, s.previousCommitIndex)
 		f.eligibleTicks++
 		f.healthyTicks++
 		if !f.isResponsive() || !f.acceptsLeadership || f.ineligibleTicks > 0 {

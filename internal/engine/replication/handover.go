@@ -28,8 +28,9 @@ type handoverPlan struct {
 	isAvoided bool
 }
 
+// canStart awaits no commit of a leader without rows, whose quorum may need the snapshots that only its successor can send.
 func (p *handoverPlanner) canStart() bool {
-	return !p.transfer.isActive() && p.env.tickCount >= p.nextAttemptTick && p.reconfiguration.isIdle()
+	return !p.transfer.isActive() && p.env.tickCount >= p.nextAttemptTick && (p.reconfiguration.isIdle() || !p.applier.hasRows)
 }
 
 func (p *handoverPlanner) planHandover() (plan handoverPlan) {

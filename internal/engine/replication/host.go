@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/memorybudget"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
@@ -15,9 +16,6 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/replication/replicacopy"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
-
-// MaxReplicaCount is the largest number of desired replicas of a shard.
-const MaxReplicaCount = 5
 
 const (
 	// A Host starts maxHandoversPerTick. An avoided node starts all at once, because each shard that waits delays its cycles.
@@ -210,9 +208,9 @@ func (h *Host) ListPeers() (nodes []model.NodeID) {
 // Once ReplicaStatus.Desired shows the list it is replicated,
 // and any later leader completes the move. Until then the caller should repeat the call.
 func (h *Host) ChangeReplicas(shard model.ShardID, desired []model.NodeID) error {
-	if len(desired) > MaxReplicaCount || !isNodeSet(desired) {
+	if len(desired) > config.MaxReplicationFactor || !isNodeSet(desired) {
 		return fmt.Errorf("desired replicas %v must be 1 to %d distinct node IDs from 1 to %d",
-			desired, MaxReplicaCount, model.MaxNodeID)
+			desired, config.MaxReplicationFactor, model.MaxNodeID)
 	}
 	r := h.findReplica(shard)
 	if r == nil || r.driver.leadership == nil {

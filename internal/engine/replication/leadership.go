@@ -43,7 +43,7 @@ func newLeadership(driver *raftDriver) *leadership {
 	l.followers = followerSet{env: env, raft: node, log: log, previousCommitIndex: log.getCommitIndex()}
 	l.followers.inheritSilences(peers.silences)
 	l.reconfiguration = reconfiguration{
-		self: env.self, log: log, followers: &l.followers, proposals: &l.proposals, getDamage: applier.getDamage,
+		env: env, peers: peers, log: log, followers: &l.followers, proposals: &l.proposals, getDamage: applier.getDamage,
 		barrierIndex: log.memory.getLastIndex() + 1,
 	}
 	l.handovers = handoverPlanner{
@@ -73,7 +73,7 @@ func (l *leadership) isEveryCopyLost() bool {
 }
 
 func (l *leadership) runTick() {
-	l.peers.absentVoter, l.peers.silences = l.followers.findAbsentVoter(), l.followers.appendSilences(l.peers.silences[:0])
+	l.peers.absentVoters, l.peers.silences = l.followers.listAbsentVoters(), l.followers.appendSilences(l.peers.silences[:0])
 	l.streams.runTick()
 	l.raft.SendHeartbeats()
 	l.transfer.runTick()
@@ -103,6 +103,7 @@ func (l *leadership) resetFollower(node model.NodeID) {
 	l.streams.remove(node)
 	member := l.followers.get(node)
 	*member = follower{node: node, unresponsiveTicks: member.unresponsiveTicks, heldIndex: member.heldIndex, copyHeldIndex: member.copyHeldIndex}
+	member.rejoinTimeoutTick = l.env.tickCount + 2*l.env.electionTicks
 	l.raft.ResetProgress(node, l.log.membership.getChangeType(node))
 }
 

@@ -93,6 +93,7 @@ func TestShardWithoutAnyRowsKeepsAndRelocatesAllEntries(t *testing.T) {
 
 func TestStoppedReplicaReleasesALogThatEndsBeforeItsCheckpoint(t *testing.T) {
 	c := newCheckpointedCluster(t, 3, 1)
+	c.config.Timers.Demotion = 0 // The restarted replica then waits for node 3.
 	c.isLoadStopped = true
 	c.runFor(time.Minute)
 	c.isolateNode(3)

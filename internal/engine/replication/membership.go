@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/rejoin"
 )
 
 // membership is the replicated configuration of a group. Its slices are immutable.
@@ -29,6 +30,9 @@ func (m *membership) isValid() bool {
 func (m *membership) isNewerThan(other *membership) bool {
 	return isBehind(other.Position, m.Position)
 }
+
+// maySkipVoter reports whether a restarted replica can join without the report of some voter.
+func (m *membership) maySkipVoter() bool { return len(m.Voters) >= rejoin.MinSkippingVoterCount }
 
 func (m *membership) listMembers() []model.NodeID { return slices.Concat(m.Voters, m.Learners) }
 
@@ -76,6 +80,8 @@ func isNodeSet(nodes []model.NodeID) bool {
 	return len(nodes) > 0
 }
 
+func isEmptyOrNodeSet(nodes []model.NodeID) bool { return len(nodes) == 0 || isNodeSet(nodes) }
+
 // addNode returns a copy of nodes with node appended.
 func addNode(nodes []model.NodeID, node model.NodeID) []model.NodeID {
 	return append(slices.Clone(nodes), node)
@@ -84,14 +90,4 @@ func addNode(nodes []model.NodeID, node model.NodeID) []model.NodeID {
 // removeNode returns a copy of nodes without node.
 func removeNode(nodes []model.NodeID, node model.NodeID) []model.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(other model.NodeID) bool { return other == node })
-}
-
-func hasQuorum(voters []model.NodeID, isCounted func(model.NodeID) bool) bool {
-	voterCount := 0
-	for _, node := range voters {
-		if isCounted(node) {
-			voterCount++
-		}
-	}
-	return voterCount > len(voters)/2
 }

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication/generation"
@@ -89,17 +91,24 @@ type query struct {
 	Round       queryRound
 	History     historyClaim
 	Membership  membership
+	// UnheardVoters need a relay from the receiver for Incarnation. Relays are for the receiver.
+	UnheardVoters []model.NodeID
+	Relays        []relay
 }
 
 func (*query) Kind() wire.Kind { return kindQuery }
 
-func (m *query) isValid() bool { return m.Membership.isValid() }
+func (m *query) isValid() bool {
+	return m.Membership.isValid() && isEmptyOrNodeSet(m.UnheardVoters) && !slices.ContainsFunc(m.Relays, func(r relay) bool { return !isValidNode(r.Node) })
+}
 
 func (m *query) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.Incarnation)
 	codec.Int(c, &m.Round)
 	codeHistoryClaim(c, &m.History)
 	codeMembership(c, &m.Membership)
+	codec.Slice(c, &m.UnheardVoters, codec.Int[model.NodeID])
+	codec.Slice(c, &m.Relays, codec.Struct[relay])
 }
 
 // report answers a query. Incarnation and Cookie are 0 if the sender has no replica.
@@ -126,6 +135,10 @@ type report struct {
 	IsConflict bool
 	// Watermark is the sender's for the history and the generation of the query.
 	Watermark model.Watermark
+	// QueryUnheardVoters and QueryRelays confirm those fields of the query. UnheardVoters are the sender's own.
+	QueryUnheardVoters, UnheardVoters []model.NodeID
+	QueryRelays                       []relay
+	IsSettled                         bool // see rejoin.Survey.IsSettled
 	// RestartToken is that of the querying incarnation or its predecessor, or nil.
 	RestartToken *restartToken
 }
@@ -138,7 +151,7 @@ func (m *report) isValid() bool {
 			return false
 		}
 	}
-	return m.Membership.isValid()
+	return m.Membership.isValid() && isEmptyOrNodeSet(m.UnheardVoters)
 }
 
 func (m *report) Code(c *codec.Codec) {
@@ -159,6 +172,10 @@ func (m *report) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.ClusterHistory)
 	codec.Bool(c, &m.IsConflict)
 	codeWatermark(c, &m.Watermark)
+	codec.Slice(c, &m.QueryUnheardVoters, codec.Int[model.NodeID])
+	codec.Slice(c, &m.UnheardVoters, codec.Int[model.NodeID])
+	codec.Slice(c, &m.QueryRelays, codec.Struct[relay])
+	codec.Bool(c, &m.IsSettled)
 	if c.IsDecoding() && !c.IsAtEnd() {
 		m.RestartToken = new(restartToken)
 	}

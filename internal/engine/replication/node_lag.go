@@ -6,7 +6,34 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/health"
 )
+
+// lagWindowTicks is the period over which a lagTrend compares a follower's lag.
+const lagWindowTicks = 20
+
+// lagTrend finds a follower that is left behind, and does not catch up. After another replica's failure, its shard would wait for all that lag.
+type lagTrend struct {
+	tickCount int
+	// The follower held startIndex at the start of the window, and lacked startLag entries.
+	startIndex, startLag uint64
+	// isStuck means that it has acknowledged entries in the last window, but cut its lag by less than a tenth.
+	// One without any progress may be frozen briefly, and is replaced only after Timers.Rebuild.
+	isStuck bool
+}
+
+func (t *lagTrend) runTick(f *follower, commitIndex uint64) {
+	if f.health != health.Avoided || f.isCaughtUp || !f.isResponsive() {
+		*t = lagTrend{}
+		return
+	}
+	if t.tickCount%lagWindowTicks == 0 {
+		lag := commitIndex - f.matchIndex
+		t.isStuck = t.tickCount > 0 && f.matchIndex > t.startIndex && lag > t.startLag-t.startLag/10
+		t.startIndex, t.startLag = f.matchIndex, lag
+	}
+	t.tickCount++
+}
 
 // lagReports has the latest heartbeatFields.Lag from each leader's node, for this tick and for the previous one.
 type lagReports struct {

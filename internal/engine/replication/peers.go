@@ -21,6 +21,11 @@ type peer struct {
 	// conflictExpiryTick is in the future while the peer is known to have another history.
 	conflictExpiryTick int
 	heldToken          heldToken
+	// voteTerm is the last term in which the peer has voted for this replica.
+	voteTerm uint64
+	// relays must reach the peer before any Raft message. relayTargets have been given one for its current incarnation.
+	relays       []relay
+	relayTargets []model.NodeID
 }
 
 // peerSet sends a replica's messages, and keeps those of different incarnations apart.
@@ -33,9 +38,11 @@ type peerSet struct {
 	incarnation uint64
 	round       queryRound
 	known       []*peer
-	// absentVoter is a voter that does not answer the leader, or 0. Heartbeats carry it to the followers.
-	absentVoter model.NodeID
-	silences    []silence
+	// unheardVoters have not answered this incarnation, in a group that may skip them. The slice is immutable.
+	unheardVoters []model.NodeID
+	// absentVoters is followerSet.listAbsentVoters, and immutable. Heartbeats carry it to the followers.
+	absentVoters []model.NodeID
+	silences     []silence
 	// urgentIndex is that of the last entry of the last expedited append, or 0. It affects only latency.
 	urgentIndex uint64
 	// isClosed drops the acknowledgments that still wait for a sync, because their entries are destroyed.
@@ -69,7 +76,7 @@ func (p *peerSet) isCookieValid(node model.NodeID, cookie uint64) bool {
 func (p *peerSet) replaceIncarnation(remote *peer, incarnation uint64) {
 	remote.incarnation = incarnation
 	remote.incomingCookie = p.env.generateID()
-	remote.outgoingCookie = 0
+	remote.outgoingCookie, remote.relayTargets = 0, nil
 	remote.heldToken.advanceIncarnation()
 }
 
@@ -88,8 +95,11 @@ func (p *peerSet) sendQuery(remote *peer) {
 		return
 	}
 	remote.nextQueryTick = p.env.tickCount + 1
-	p.env.sendMessage(remote.node, p.state.shard,
-		&query{Incarnation: p.incarnation, Round: p.round, History: p.history.getHistoryClaim(), Membership: p.state.newestMembership})
+	message := &query{Incarnation: p.incarnation, Round: p.round, History: p.history.getHistoryClaim(), Membership: p.state.newestMembership, Relays: remote.relays}
+	if p.round != roundRevoke {
+		message.UnheardVoters = p.unheardVoters
+	}
+	p.env.sendMessage(remote.node, p.state.shard, message)
 }
 
 func (p *peerSet) sendQueryOncePerTick(remote *peer) {
@@ -106,7 +116,7 @@ func (p *peerSet) queryNextNode() {
 	}
 }
 
-// sendRaftMessage drops message, and asks for a cookie, if the receiver has issued none.
+// sendRaftMessage drops message, and asks for a cookie, if the receiver has issued none, or has not confirmed a relay.
 func (p *peerSet) sendRaftMessage(message *raftpb.Message) {
 	if outbound := p.wrapRaftMessage(message); outbound != nil {
 		p.env.sendMessage(model.NodeID(message.To), p.state.shard, outbound)
@@ -117,7 +127,7 @@ func (p *peerSet) sendRaftMessage(message *raftpb.Message) {
 func (p *peerSet) wrapRaftMessage(message *raftpb.Message) *raftMessage {
 	switch receiver := p.get(model.NodeID(message.To)); {
 	case p.isClosed:
-	case receiver.outgoingCookie == 0:
+	case receiver.outgoingCookie == 0 || len(receiver.relays) > 0:
 		p.sendQueryOncePerTick(receiver)
 	default:
 		outbound := &p.env.outbound
@@ -143,13 +153,15 @@ func (p *peerSet) sendToAll(nodes []model.NodeID, message *raftpb.Message) {
 func (p *peerSet) sendHeartbeat(message *raftpb.Message, log *replicaLog) {
 	setSendTime(message, p.env.context.Now())
 	p.env.outbound.Heartbeat = heartbeatFields{
-		ReplicatedIndex: log.replicatedIndex, Holds: log.holds, AbsentVoter: p.absentVoter, Silences: p.silences,
+		ReplicatedIndex: log.replicatedIndex, Holds: log.holds, AbsentVoters: p.absentVoters, Silences: p.silences,
 		Lag: p.env.credits.getBudget(p.env.links, model.NodeID(message.To)).GetLag(),
 	}
 	p.sendRaftMessage(message)
 }
 
 func (p *peerSet) sendHeartbeatResponse(message *raftpb.Message, acceptsLeadership bool, damage storage.Damage, progress copyProgress) {
-	p.env.outbound.Heartbeat = heartbeatFields{AcceptsLeadership: acceptsLeadership, IsOccupied: p.env.isOccupied, Damage: damage, Copy: progress, Health: p.env.health}
+	p.env.outbound.Heartbeat = heartbeatFields{
+		AcceptsLeadership: acceptsLeadership, IsOccupied: p.env.isOccupied, Damage: damage, Copy: progress, Health: p.env.health, TokenIssuer: p.findTokenIssuer(),
+	}
 	p.sendRaftMessage(message)
 }

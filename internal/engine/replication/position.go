@@ -25,13 +25,6 @@ func getEntryPosition(entry *raftpb.Entry) position {
 	return position{Term: entry.Term, Index: entry.Index}
 }
 
-func selectLaterPosition(left, right position) position {
-	if isBehind(left, right) {
-		return right
-	}
-	return left
-}
-
 // isBehind reports whether a log that ends at left is less up to date than one that ends at right.
 func isBehind(left, right position) bool {
 	return generation.IsBehind(generation.Position(left), generation.Position(right))

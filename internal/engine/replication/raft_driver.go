@@ -9,6 +9,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
+	"github.com/edgechase/edgechase/internal/engine/replication/rejoin"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
@@ -53,7 +54,7 @@ func (d *raftDriver) stop() {
 
 func (d *raftDriver) startLeading() {
 	assertInvariant(d.leadership == nil, "a term ends before the next one is won")
-	assertInvariant(d.recovery.phase == recoveryComplete, "a recovering replica does not lead")
+	assertInvariant(d.recovery.phase == rejoin.PhaseComplete, "a recovering replica does not lead")
 	d.env.stats.ElectionsWon++
 	d.env.context.ClusterHistory = d.log.state.history.Cluster
 	d.leadership = newLeadership(d)
@@ -117,7 +118,7 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 		if message.Term >= d.log.getTerm() {
 			d.log.replicatedIndex, d.log.holds = heartbeat.ReplicatedIndex, heartbeat.Holds
 		}
-		d.peers.absentVoter, d.peers.silences = heartbeat.AbsentVoter, append(d.peers.silences[:0], heartbeat.Silences...)
+		d.peers.absentVoters, d.peers.silences = heartbeat.AbsentVoters, append(d.peers.silences[:0], heartbeat.Silences...)
 		d.env.reportedLags.add(model.NodeID(message.From), heartbeat.Lag)
 	case raftpb.MsgHeartbeatResp:
 		sendTime := takeSendTime(message)
@@ -138,7 +139,7 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 			d.earlierLeases.extendBy(received.LeaseRemainder)
 		}
 		d.flush()
-		isAdmitted = d.raft.IsRunning() && d.election.admitMessage(message)
+		isAdmitted = d.raft.IsRunning() && !d.log.isExcludedFromQuorum(message) && d.election.admitMessage(message)
 	}
 	if isAdmitted {
 		d.raft.Step(message)
@@ -300,6 +301,9 @@ func (d *raftDriver) sendMessage(message *raftpb.Message) {
 func (d *raftDriver) applyMembership(next *membership) {
 	previous := d.log.membership
 	d.log.membership = *next
+	if previous.maySkipVoter() {
+		d.log.settledMembership = next.Position
+	}
 	d.env.stats.MembershipChanges++
 	for _, node := range next.listMembers() {
 		if changeType := next.getChangeType(node); changeType != previous.getChangeType(node) {

@@ -34,7 +34,7 @@ type heartbeatFields struct {
 	// ReplicatedIndex and Holds are those of the leader's replicaLog.
 	ReplicatedIndex uint64
 	Holds           []memberHold
-	AbsentVoter     model.NodeID // see peerSet.absentVoter
+	AbsentVoters    []model.NodeID // see peerSet.absentVoters
 	Silences        []silence
 	// Lag is credit.LagBudget.GetLag for the node of the follower.
 	Lag time.Duration
@@ -44,12 +44,13 @@ type heartbeatFields struct {
 	Damage            storage.Damage
 	Copy              copyProgress
 	Health            health.Level
+	TokenIssuer       model.NodeID // see peerSet.findTokenIssuer
 }
 
 func (f *heartbeatFields) Code(c *codec.Codec) {
 	codec.Int(c, &f.ReplicatedIndex)
 	codec.Slice(c, &f.Holds, codec.Struct[memberHold])
-	codec.Int(c, &f.AbsentVoter)
+	codec.Slice(c, &f.AbsentVoters, codec.Int[model.NodeID])
 	codec.ReusedSlice(c, &f.Silences, codec.Struct)
 	codec.Int(c, &f.Lag)
 	codec.Bool(c, &f.AcceptsLeadership)
@@ -58,6 +59,7 @@ func (f *heartbeatFields) Code(c *codec.Codec) {
 	codec.Int(c, &f.Copy.Index)
 	codec.Int(c, &f.Copy.Sender)
 	codec.Int(c, &f.Health)
+	codec.Int(c, &f.TokenIssuer)
 }
 
 // raftMessage is the wire form of a raftpb.Message. The link supplies From and To.

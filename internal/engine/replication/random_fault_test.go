@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
@@ -17,11 +18,12 @@ var seedCount = flag.Uint64("seeds", 60, "number of seeds that each random test 
 // faultInjector keeps to the fault model: one damaged replica per shard at a time, and no other restriction.
 type faultInjector struct {
 	*testCluster
-	diskFaults   []func(*testNode)
-	backups      map[model.NodeID]testDisk
-	damagedNode  *testNode
-	memberships  []membership // the newest of each shard
-	stoppedStats Stats        // the sum over Hosts that have crashed
+	diskFaults    []func(*testNode)
+	backups       map[model.NodeID]testDisk
+	damagedNode   *testNode
+	memberships   []membership // the newest of each shard
+	replicaCounts []int        // from which changeReplicas draws
+	stoppedStats  Stats        // the sum over Hosts that have crashed
 }
 
 func (f *faultInjector) drawNode() *testNode { return f.nodes[f.random.IntN(len(f.nodes))] }
@@ -130,7 +132,7 @@ func (c *testCluster) hasDefects() bool {
 func (f *faultInjector) changeReplicas() {
 	shard := model.ShardID(f.random.IntN(len(f.shards)))
 	var desired []model.NodeID
-	for _, index := range f.random.Perm(len(f.nodes))[:[]int{2, 3, 3, 3, 4}[f.random.IntN(5)]] {
+	for _, index := range f.random.Perm(len(f.nodes))[:f.replicaCounts[f.random.IntN(len(f.replicaCounts))]] {
 		desired = append(desired, f.nodes[index].id)
 	}
 	for _, node := range f.nodes {
@@ -200,6 +202,7 @@ func newFaultInjector(t *testing.T, seed uint64) *faultInjector {
 		c.networkJitter = c.drawDuration(60 * time.Millisecond)
 	}
 	f := &faultInjector{testCluster: c, backups: map[model.NodeID]testDisk{}, memberships: make([]membership, shardCount)}
+	f.replicaCounts = []int{2, 3, 3, 3, 4}
 	f.diskFaults = []func(*testNode){f.damageDisk, f.damageDisk, func(*testNode) { f.damageAllNodes() }}
 	return f
 }
@@ -335,7 +338,7 @@ func TestRandomDamageToAllButOneReplicaLosesNothing(t *testing.T) {
 			f.requireConvergence()
 			f.runFor(f.drawDuration(4 * time.Second))
 			f.updateMemberships()
-			f.injectDefects(MaxReplicaCount)
+			f.injectDefects(config.MaxReplicationFactor)
 			for range 4 {
 				f.runFor(f.drawDuration(300 * time.Millisecond))
 				f.restartNode(f.drawNode())

@@ -154,7 +154,8 @@ func TestRebuildWaitsUntilItIsPossible(t *testing.T) {
 			setBlocked(c, true)
 			c.getNode(3).crash()
 			c.runFor(3 * rebuildDelay)
-			require.Zero(t, c.sumStats().MembershipChanges)
+			require.EqualValues(t, 2, c.sumStats().MembershipChanges) // both replicas have applied the demotion
+			require.Equal(t, []model.NodeID{3}, c.getLeaderStatus().Learners)
 			setBlocked(c, false)
 			c.waitUntilReplaced(3)
 			c.requireOnlyFirstTerms()

@@ -18,7 +18,7 @@ const (
 	searchesPerRebuildDelay = 10
 )
 
-// rebuilder replaces a desired replica that has been silent for Timers.Rebuild, or that shares a zone needlessly.
+// rebuilder replaces a desired replica that has been silent for Timers.Rebuild, that stays behind, or that shares a zone needlessly.
 // It only changes the desired replicas. A wrong suspicion therefore costs a copy and never a commit:
 // reconfiguration needs a quorum, and removes a voter only after its replacement has caught up.
 type rebuilder struct {
@@ -40,18 +40,25 @@ func (r *rebuilder) isActive() bool {
 	})
 }
 
-func (r *rebuilder) isSilent(f *follower) bool { return f.getSilentTicks() > r.env.getRebuildTicks() }
+func (r *rebuilder) getDelayTicks() int { return r.env.countTicks(r.env.cluster.Timers.Rebuild) }
+
+func (r *rebuilder) isSilent(f *follower) bool { return f.getSilentTicks() > r.getDelayTicks() }
+
+func isStuck(f *follower) bool { return f.lagTrend.isStuck }
 
 // startSearch reports whether a replica is due for replacement and has candidates.
 func (r *rebuilder) startSearch() (isStarted bool) {
 	env, members := r.env, &r.log.membership
-	if env.getRebuildTicks() == 0 || env.tickCount < r.nextSearchTick || r.isActive() {
+	if r.getDelayTicks() == 0 || env.tickCount < r.nextSearchTick || r.isActive() {
 		return false
 	}
 	if silentNodes := r.followers.selectNodes(members.Desired, r.isSilent); silentNodes != nil {
 		r.search = newTargetSearch(env, members, silentNodes[0], reasonSilent)
-		r.nextSearchTick = env.tickCount + env.getRebuildTicks()/searchesPerRebuildDelay
-	} else if env.tickCount >= r.lastZoneCheckTick+env.getRebuildTicks() {
+		r.nextSearchTick = env.tickCount + r.getDelayTicks()/searchesPerRebuildDelay
+	} else if stuckNodes := r.followers.selectNodes(members.Desired, isStuck); stuckNodes != nil {
+		r.search = newTargetSearch(env, members, stuckNodes[0], reasonLagging)
+		r.nextSearchTick = env.tickCount + lagWindowTicks
+	} else if env.tickCount >= r.lastZoneCheckTick+r.getDelayTicks() {
 		r.lastZoneCheckTick = env.tickCount
 		if node := findZoneDuplicate(env.cluster.BuildZoneMap(), members.Desired); node != 0 {
 			r.search = newTargetSearch(env, members, node, reasonSharedZone)
@@ -78,7 +85,8 @@ func (r *rebuilder) advanceSearch() {
 	switch {
 	case search == nil:
 	case members.Position != search.membershipPosition || !r.reconfiguration.isIdle(),
-		search.reason == reasonSilent && !r.isSilent(r.followers.get(search.source)):
+		search.reason == reasonSilent && !r.isSilent(r.followers.get(search.source)),
+		search.reason == reasonLagging && !isStuck(r.followers.get(search.source)):
 		r.search = nil
 	case !search.isComplete():
 		search.sendQueries(r.log.state.shard)

@@ -9,7 +9,8 @@ import (
 
 // reconfiguration moves a leader's group toward its desired replicas, one member at a time.
 type reconfiguration struct {
-	self      model.NodeID
+	env       *environment
+	peers     *peerSet
 	log       *replicaLog
 	followers *followerSet
 	proposals *proposalQueue
@@ -30,7 +31,7 @@ func (r *reconfiguration) proposeNextStep() {
 		return
 	}
 	next := r.log.membership
-	if r.planDesiredChange(&next) || planLearnerChange(&next) || r.planVoterChange(&next) {
+	if r.planDesiredChange(&next) || planLearnerChange(&next) || r.planVoterChange(&next) || r.planDemotion(&next) {
 		r.barrierIndex = r.proposals.submitMembership(new(next))
 	}
 }
@@ -44,12 +45,12 @@ func (r *reconfiguration) planDesiredChange(next *membership) (isChanged bool) {
 	return isChanged
 }
 
+// planLearnerChange keeps one undesired learner for each missing voter, because a demoted one may return before its replacement has caught up.
 func planLearnerChange(next *membership) (isChanged bool) {
-	for _, node := range next.Learners {
-		if !slices.Contains(next.Desired, node) {
-			next.Learners = removeNode(next.Learners, node)
-			return true
-		}
+	undesired := slices.DeleteFunc(slices.Clone(next.Learners), func(node model.NodeID) bool { return slices.Contains(next.Desired, node) })
+	if len(undesired) > max(len(next.Desired)-len(next.Voters), 0) {
+		next.Learners = removeNode(next.Learners, undesired[len(undesired)-1])
+		return true
 	}
 	for _, node := range next.Desired {
 		if !next.hasMember(node) {
@@ -60,14 +61,16 @@ func planLearnerChange(next *membership) (isChanged bool) {
 	return false
 }
 
-// planVoterChange removes a surplus voter, or else promotes a learner that has caught up.
+// planVoterChange removes a surplus voter, or else promotes a learner that has caught up. One that restores an odd count
+// needs only to have acknowledged an entry: the quorum stays as large, and the group can then lose another voter.
 func (r *reconfiguration) planVoterChange(next *membership) (isChanged bool) {
 	if node := r.findSurplusVoter(); node != 0 {
 		next.Voters = removeNode(next.Voters, node)
 		return true
 	}
+	keepsQuorumSize := len(next.Voters)%2 == 0 && len(next.Voters) < len(next.Desired)
 	for _, node := range next.Learners {
-		if learner := r.followers.get(node); learner.isCaughtUp && learner.hasIntactCopy() {
+		if learner := r.followers.get(node); (learner.isCaughtUp || keepsQuorumSize && learner.matchIndex > 0) && learner.hasIntactCopy() {
 			next.Voters, next.Learners = addNode(next.Voters, node), removeNode(next.Learners, node)
 			return true
 		}
@@ -82,7 +85,7 @@ func (r *reconfiguration) findSurplusVoter() (surplus model.NodeID) {
 	if len(voters) <= len(desired) || r.getDamage() != storage.DamageNone {
 		return 0
 	}
-	for _, node := range removeNode(voters, r.self) {
+	for _, node := range removeNode(voters, r.env.self) {
 		isRemovable := !slices.Contains(desired, node) && r.followers.hasQuorum(removeNode(voters, node), (*follower).hasIntactCopy)
 		if isRemovable && (surplus == 0 || !r.followers.get(node).isResponsive()) {
 			surplus = node

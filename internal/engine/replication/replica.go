@@ -3,10 +3,12 @@ package replication
 import (
 	"fmt"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
+	"github.com/edgechase/edgechase/internal/engine/replication/rejoin"
 	"github.com/edgechase/edgechase/internal/engine/replication/replicacopy"
 	"github.com/edgechase/edgechase/internal/engine/replication/retention"
 	"github.com/edgechase/edgechase/internal/storage"
@@ -132,7 +134,7 @@ func (r *replica) joinGroup(hasLeader bool) {
 
 // stopIfRecovered refuses while the log may lack entries that an earlier incarnation acknowledged.
 func (r *replica) stopIfRecovered() (isStopped bool) {
-	if r.phase != replicaRunning || r.recovery.phase != recoveryComplete {
+	if r.phase != replicaRunning || r.recovery.phase != rejoin.PhaseComplete {
 		return false
 	}
 	r.changePhase(replicaRunning, replicaStopped)
@@ -209,16 +211,20 @@ func (r *replica) runTick() {
 }
 
 // answerQuery completes the answer to a query from node.
-func (r *replica) answerQuery(node model.NodeID, answer *report) {
+func (r *replica) answerQuery(node model.NodeID, message *query, answer *report) {
 	sender := r.peers.get(node)
 	if sender.incarnation != answer.QueryIncarnation {
 		r.replaceIncarnation(sender, answer.QueryIncarnation)
 		r.peers.sendQuery(sender)
 	}
+	r.handleRelays(message.Relays)
+	r.peers.relayIncarnation(sender, message.UnheardVoters)
+	answer.QueryUnheardVoters, answer.QueryRelays = message.UnheardVoters, message.Relays
+	answer.UnheardVoters, answer.IsSettled = r.peers.unheardVoters, r.log.isMembershipSettled()
 	answer.Incarnation = r.peers.incarnation
 	answer.Cookie = sender.incomingCookie
 	answer.IsRecovered = r.recovery.isDurablyComplete()
-	answer.HasRevoked = r.recovery.phase != recoveryRevoking || r.recovery.witnesses.isRoundComplete()
+	answer.HasRevoked = r.recovery.hasRevoked()
 	answer.IsLeader = r.driver.leadership != nil
 	answer.Last = r.log.memory.getLastPosition()
 	answer.Pending = r.log.pendingMemberships
@@ -238,6 +244,7 @@ func (r *replica) handleReport(sender *peer, message *report) {
 		r.replaceIncarnation(sender, message.Incarnation)
 	}
 	sender.outgoingCookie, sender.report = message.Cookie, message
+	r.updateRelays(sender, message)
 	r.issuer.handleReport(sender, message)
 	r.recovery.handleReport(message)
 	if r.phase == replicaRunning && r.election.leader == 0 && r.log.isMembershipCommitUnknown() {
@@ -246,13 +253,15 @@ func (r *replica) handleReport(sender *peer, message *report) {
 	}
 }
 
-// replaceIncarnation forgets all that the peer's previous incarnation acknowledged. The caller
+// replaceIncarnation forgets all that the peer's previous incarnation acknowledged or voted for. The caller
 // must flush first, so that no message meant for that incarnation is sent to the new one.
 func (r *replica) replaceIncarnation(remote *peer, incarnation uint64) {
 	r.peers.replaceIncarnation(remote, incarnation)
 	r.sender.Cancel(remote.node)
 	if leader := r.driver.leadership; leader != nil && r.log.membership.hasMember(remote.node) {
 		leader.resetFollower(remote.node)
+	} else if r.election.role == raft.StateCandidate && remote.voteTerm == r.log.getTerm() {
+		r.driver.start() // The library cannot forget one vote.
 	}
 }
 

@@ -26,6 +26,8 @@ type replicaLog struct {
 	membership membership
 	// pendingMemberships has one element for each membership entry after applied, oldest first.
 	pendingMemberships []membership
+	// settledMembership is the position of a membership that is known to have followed one of at least four voters.
+	settledMembership position
 	// replicatedIndex is held by all members that are caught up, and holds has what the others need.
 	// Both are from the last leader. They are zero before its first heartbeat, and if it has no rows.
 	replicatedIndex uint64
@@ -165,13 +167,21 @@ func (l *replicaLog) isMembershipCommitUnknown() bool {
 	return committed.Index > l.getCommitIndex() && l.memory.hasPosition(committed)
 }
 
-// isExcludedFromQuorum reports whether an acknowledgment comes from a voter whose uncommitted
-// removal leaves the quorum size unchanged. Counting it could commit the removal from three
-// voters with only one copy of the log among the other two.
+// isMembershipSettled is rejoin.Survey.IsSettled.
+func (l *replicaLog) isMembershipSettled() bool {
+	return l.settledMembership == l.state.newestMembership.Position
+}
+
+// isExcludedFromQuorum reports whether response is a vote or an acknowledgment of a voter whose uncommitted demotion or
+// removal leaves the quorum size unchanged. Without those, each quorum is one of both memberships. Two of three voters could
+// otherwise commit that change, or elect a leader, with only one witness among the two that remain.
 func (l *replicaLog) isExcludedFromQuorum(response *raftpb.Message) bool {
-	if len(l.pendingMemberships) == 0 || response.Type != raftpb.MsgAppResp || response.Term != l.getTerm() {
+	if len(l.pendingMemberships) == 0 {
 		return false
 	}
-	last := &l.pendingMemberships[len(l.pendingMemberships)-1]
-	return last.Position.Index > l.getCommitIndex() && len(last.Voters)%2 == 0 && !last.hasMember(model.NodeID(response.From))
+	isCounted := response.Type == raftpb.MsgAppResp && response.Term == l.getTerm() ||
+		(response.Type == raftpb.MsgVoteResp || response.Type == raftpb.MsgPreVoteResp) && !response.Reject
+	last, sender := &l.pendingMemberships[len(l.pendingMemberships)-1], model.NodeID(response.From)
+	return isCounted && last.Position.Index > l.getCommitIndex() && len(last.Voters)%2 == 0 &&
+		slices.Contains(l.membership.Voters, sender) && !slices.Contains(last.Voters, sender)
 }

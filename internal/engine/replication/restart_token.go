@@ -31,11 +31,10 @@ func (t *restartToken) matchesLog(log *replicaLog) bool {
 	return log.state.lost == position{} && (log.memory.getLastPosition() == t.Last || seededbug.IsActive(seededbug.TokenWithOldLog))
 }
 
-// canHoldToken reports whether holder is a voter, and in every quorum without issuer, of each membership that may be in force.
-// Other voters could otherwise remove it without its knowledge, and the next incarnation would join without querying it.
-func canHoldToken(log *replicaLog, issuer, holder model.NodeID) bool {
-	isOther := func(node model.NodeID) bool { return node != issuer && node != holder }
-	needsHolder := func(m *membership) bool { return slices.Contains(m.Voters, holder) && !hasQuorum(m.Voters, isOther) }
+// canHoldToken reports whether holder is one of at most three voters of each membership that may be in force. The next
+// incarnation could otherwise join without querying it: the others could remove it without its knowledge, or it could be skipped.
+func canHoldToken(log *replicaLog, holder model.NodeID) bool {
+	needsHolder := func(m *membership) bool { return slices.Contains(m.Voters, holder) && !m.maySkipVoter() }
 	newest := &log.state.newestMembership
 	return needsHolder(newest) && !slices.ContainsFunc(log.pendingMemberships, func(pending membership) bool {
 		return pending.isNewerThan(newest) && !needsHolder(&pending)
@@ -57,6 +56,16 @@ func (h *heldToken) advanceIncarnation() {
 	h.isClaimed = true
 }
 
+// findTokenIssuer returns a peer that has stopped cleanly and not started since, or 0.
+func (p *peerSet) findTokenIssuer() model.NodeID {
+	for _, remote := range p.known {
+		if held := &remote.heldToken; held.token != nil && !held.isClaimed && held.token.Membership == p.state.newestMembership.Position {
+			return remote.node
+		}
+	}
+	return 0
+}
+
 // handleTokenOffer checks the cookie, because an offer can arrive after a later incarnation has joined.
 func (r *replica) handleTokenOffer(sender *peer, offer *tokenOffer) {
 	if offer.Cookie == sender.incomingCookie {
@@ -69,7 +78,7 @@ func (r *replica) handleTokenOffer(sender *peer, offer *tokenOffer) {
 func (r *replica) findValidToken(issuer *peer) *restartToken {
 	token := issuer.heldToken.token
 	if token == nil || !r.recovery.isDurablyComplete() || token.Membership != r.log.state.newestMembership.Position ||
-		!canHoldToken(&r.log, issuer.node, r.env.self) {
+		!canHoldToken(&r.log, r.env.self) {
 		return nil
 	}
 	return token

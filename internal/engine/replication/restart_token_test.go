@@ -188,25 +188,32 @@ func TestTokenEndsWithItsMembership(t *testing.T) {
 }
 
 func TestHolderThatMayHaveBeenRemovedReturnsNoToken(t *testing.T) {
-	c := newSettledCluster(t, 1, 4, 1)
-	c.moveAllShards(1, 2, 3, 4)
-	c.requireConvergence()
+	c := newSettledCluster(t, 1, 3, 1)
 	node, holder := c.getNode(2), c.getNode(3).getFirstReplica()
 	backup := node.stopWithHolder(3)
-	c.networkDelay = 20 * time.Millisecond
-	require.NoError(t, c.getNode(1).host.ChangeReplicas(0, []model.NodeID{1, 2, 4}))
-	c.waitUntil(time.Second, func() bool {
-		pending := holder.log.findPendingMembership(holder.log.memory.getLastIndex())
-		return pending != nil && !pending.hasMember(3)
-	})
-	c.runFor(5 * time.Millisecond) // node 3 acknowledges its removal, and never learns of the commit
-	c.isolateNode(3)
+	c.getNode(1).proposeDemotion(3)
+	c.waitUntil(time.Second, func() bool { return len(holder.log.pendingMemberships) > 0 })
+	c.isolateNode(3) // It never learns of the commit.
+	c.connectNodes(2, 3)
+	c.cutLinks[link{1, 2}] = true
 	node.start()
-	c.waitUntil(3*time.Second, func() bool { return !node.getFirstStatus().IsRecovering })
+	c.runFor(100 * time.Millisecond)
 	require.NotNil(t, holder.peers.get(2).heldToken.token)
+	require.Equal(t, replicaQuerying, node.getFirstReplica().phase)
+	delete(c.cutLinks, link{1, 2})
+	c.waitUntil(3*time.Second, func() bool { return c.getNode(1).host.GetStats().MembershipChanges > 0 })
 
 	c.isolateNode(2)
 	c.connectNodes(2, 3)
 	node.restartWithDisk(backup)
 	node.requireWaitsUntilHeal()
+}
+
+// The next incarnation could skip the holder.
+func TestGroupOfFourIssuesNoToken(t *testing.T) {
+	c := newSettledCluster(t, 1, 4, 1)
+	c.moveAllShards(1, 2, 3, 4)
+	c.requireConvergence()
+	c.getNode(2).issueTokens()
+	require.Zero(t, c.sumStats().RestartTokensIssued)
 }

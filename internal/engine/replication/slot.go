@@ -156,7 +156,7 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 		Watermark: s.env.history.GetWatermark(s.shard, computeWatermarkKey(message.History.ID, &message.History.Generation)),
 	}
 	if s.replica != nil && !isConflict {
-		s.replica.answerQuery(from, &answer)
+		s.replica.answerQuery(from, message, &answer)
 	}
 	s.env.sendMessage(from, s.shard, &answer)
 }

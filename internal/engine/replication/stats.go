@@ -22,6 +22,8 @@ type Stats struct {
 	SnapshotsInstalled uint64 `json:"snapshots_installed"`
 	MembershipChanges  uint64 `json:"membership_changes"`
 	RebuildsStarted    uint64 `json:"rebuilds_started"`
+	Demotions          uint64 `json:"demotions"`
+	VotersSkipped      uint64 `json:"voters_skipped"` // by replicas that joined a group of four or more
 
 	// See retention.Stats.
 	RetainedEntriesAppended uint64 `json:"retained_entries_appended"`
@@ -60,7 +62,7 @@ func (s *Stats) listFields() []*uint64 {
 		&s.MembershipChanges, &s.Replicas, &s.Leaders, &s.RecoveringReplicas, &s.MemoryLogBytes, &s.StalledLoops,
 		&s.DamagedReplicas, &s.DataLostReplicas, &s.RebuildsStarted, &s.CriticalReplicas, &s.ConflictingReplicas,
 		&s.RestartTokensIssued, &s.RestartTokensUsed, &s.RestartTokenMismatches, &s.UncreatedReplicas,
-		&s.RetainedEntriesAppended, &s.RetainedEntriesRead, &s.RetainedLogErrors, &s.RetainedLogBytes,
+		&s.Demotions, &s.VotersSkipped, &s.RetainedEntriesAppended, &s.RetainedEntriesRead, &s.RetainedLogErrors, &s.RetainedLogBytes,
 	}
 }
 

@@ -60,16 +60,16 @@ type ReplicaStatus struct {
 	ConflictingNodes []model.NodeID `json:"conflicting_nodes,omitempty"`
 	// IsCritical means that stopping this replica stops its shard.
 	IsCritical bool `json:"critical"`
-	// AbsentVoter is a voter that the leader finds silent, lagging for maxLagDuration, or damaged; or 0.
-	AbsentVoter model.NodeID `json:"absent_voter,omitempty"`
-	// IsAbsent means that this replica is AbsentVoter.
+	// AbsentVoters are those that the leader finds silent, lagging for maxLagDuration, or damaged.
+	AbsentVoters []model.NodeID `json:"absent_voters,omitempty"`
+	// IsAbsent means that this replica is one of them.
 	IsAbsent bool `json:"absent"`
 	// IsDiskBlocked means that the node's disk is stalled. The admin server also sets it for a full disk.
 	IsDiskBlocked bool `json:"disk_blocked"`
 }
 
 // IsUsable reports whether the shard can rely on this replica when another stops. It is the definition for all
-// of the operator's checks. One that also has the leader's status must exclude its AbsentVoter, which may not hear the leader.
+// of the operator's checks. One that also has the leader's status must exclude its AbsentVoters, which may not hear the leader.
 func (s *ReplicaStatus) IsUsable() bool {
 	return !s.IsRecovering && !s.IsDamaged && !s.IsDataLost && !s.IsAbsent && !s.IsDiskBlocked
 }
@@ -93,8 +93,8 @@ func buildStatus(r *replica) ReplicaStatus {
 		LastIndex: r.log.memory.getLastIndex(), CommitIndex: r.log.getCommitIndex(),
 		AppliedIndex: r.log.applied.Index, CheckpointIndex: r.checkpointer.durable.Index,
 		IsRecovering: isRecovering(r), IsDamaged: isDamaged(r), IsDataLost: isDataLost(r), ConflictingNodes: listConflictingNodes(r),
-		IsVoter: slices.Contains(r.log.state.newestMembership.Voters, r.env.self), IsCritical: isCritical(r), AbsentVoter: r.peers.absentVoter,
-		IsAbsent: r.peers.absentVoter == r.env.self && r.election.leader != 0, IsDiskBlocked: r.env.syncs.isStalled(),
+		IsVoter: slices.Contains(r.log.state.newestMembership.Voters, r.env.self), IsCritical: isCritical(r), AbsentVoters: r.peers.absentVoters,
+		IsAbsent: slices.Contains(r.peers.absentVoters, r.env.self) && r.election.leader != 0, IsDiskBlocked: r.env.syncs.isStalled(),
 		IsSealed: r.log.state.seal != 0, Generation: r.log.state.generation.Number,
 	}
 	if leader := r.driver.leadership; leader != nil {

@@ -6,27 +6,28 @@ import (
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/rejoin"
 )
 
 // isCritical reports whether the replica's shard has a leader, and would have no quorum of usable voters without the replica.
 func isCritical(r *replica) bool {
 	voters := r.log.membership.Voters
-	isRemaining := func(node model.NodeID) bool { return node != r.env.self && node != r.peers.absentVoter }
-	return r.election.leader != 0 && slices.Contains(voters, r.env.self) && !hasQuorum(voters, isRemaining)
+	isRemaining := func(node model.NodeID) bool {
+		return node != r.env.self && !slices.Contains(r.peers.absentVoters, node)
+	}
+	return r.election.leader != 0 && slices.Contains(voters, r.env.self) && !rejoin.HasQuorum(voters, isRemaining)
 }
 
-// JudgeStop updates IsCritical and AbsentVoter of the replica on self, given all nodes whose replicas are usable. The replica
+// JudgeStop updates IsCritical and AbsentVoters of the replica on self, given all nodes whose replicas are usable. The replica
 // itself learns of a failure only from a leader. A shard that has neither a leader nor a quorum cannot be stopped any further.
 func (s *ReplicaStatus) JudgeStop(self model.NodeID, usableNodes []model.NodeID) {
 	isUsable := func(node model.NodeID) bool { return slices.Contains(usableNodes, node) }
-	mayServe := s.Leader != 0 || hasQuorum(s.Voters, isUsable)
-	if !mayServe || !slices.Contains(s.Voters, self) || hasQuorum(s.Voters, func(node model.NodeID) bool { return node != self && isUsable(node) }) {
+	mayServe := s.Leader != 0 || rejoin.HasQuorum(s.Voters, isUsable)
+	if !mayServe || !slices.Contains(s.Voters, self) || rejoin.HasQuorum(s.Voters, func(node model.NodeID) bool { return node != self && isUsable(node) }) {
 		return
 	}
 	s.IsCritical = true
-	if index := slices.IndexFunc(s.Voters, func(node model.NodeID) bool { return node != self && !isUsable(node) }); index >= 0 {
-		s.AbsentVoter = s.Voters[index]
-	}
+	s.AbsentVoters = slices.DeleteFunc(removeNode(s.Voters, self), isUsable)
 }
 
 // CheckStop returns an error if stopping the node with these replicas would stop a shard.
@@ -35,7 +36,7 @@ func CheckStop(replicas []ReplicaStatus) error {
 	var absentVoters []model.NodeID
 	for index := range replicas {
 		if replica := &replicas[index]; replica.IsCritical {
-			shards, absentVoters = append(shards, replica.Shard), append(absentVoters, replica.AbsentVoter)
+			shards, absentVoters = append(shards, replica.Shard), append(absentVoters, replica.AbsentVoters...)
 		}
 	}
 	if shards == nil {
@@ -43,7 +44,7 @@ func CheckStop(replicas []ReplicaStatus) error {
 	}
 	message := fmt.Sprintf("stopping this node stops %d shards (first: shard %d)", len(shards), slices.Min(shards))
 	slices.Sort(absentVoters)
-	if nodes := removeNode(slices.Compact(absentVoters), 0); len(nodes) > 0 {
+	if nodes := slices.Compact(absentVoters); len(nodes) > 0 {
 		message += fmt.Sprintf(", and after a crash they stay stopped until nodes %v run with usable replicas", nodes)
 	}
 	return errors.New(message)

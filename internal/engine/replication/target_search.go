@@ -6,6 +6,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -19,6 +20,7 @@ type rebuildReason string
 
 const (
 	reasonSilent     rebuildReason = "silent"
+	reasonLagging    rebuildReason = "lagging"
 	reasonSharedZone rebuildReason = "shared zone"
 )
 
@@ -63,7 +65,7 @@ func newTargetSearch(env *environment, members *membership, source model.NodeID,
 // sendQueries also asks the nodes that have answered, because other shards' rebuilds change their counts.
 func (s *targetSearch) sendQueries(shard model.ShardID) {
 	for _, node := range slices.Concat(s.preferred, s.fallback) {
-		s.env.sendMessage(node, shard, &targetQuery{})
+		s.env.sendMessage(node, shard, &targetQuery{RequiresHealth: s.reason == reasonLagging})
 	}
 }
 
@@ -90,8 +92,11 @@ func (s *targetSearch) selectTarget() model.NodeID {
 }
 
 // handleTargetQuery answers only if this node can take a replica.
-func (s *slot) handleTargetQuery(from model.NodeID, _ *targetQuery) {
+func (s *slot) handleTargetQuery(from model.NodeID, message *targetQuery) {
 	env := s.env
+	if message.RequiresHealth && env.health != health.Healthy {
+		return
+	}
 	isDiskUsable := !env.syncs.isStalled() && s.options.Store.HasSpaceForReplica()
 	if node, isListed := env.cluster.FindNode(env.self); isListed && !node.IsDrained && !env.isDraining && !env.isSuspended() && isDiskUsable {
 		env.sendMessage(from, s.shard, &targetOffer{ReplicaCount: len(s.replicas.open) * env.context.LoopCount})
@@ -105,13 +110,16 @@ func (s *slot) handleTargetOffer(from model.NodeID, offer *targetOffer) {
 }
 
 // targetQuery asks for a targetOffer.
-type targetQuery struct{}
+type targetQuery struct {
+	// RequiresHealth excludes a slow node.
+	RequiresHealth bool
+}
 
 func (*targetQuery) Kind() wire.Kind { return kindTargetQuery }
 
 func (*targetQuery) isValid() bool { return true }
 
-func (*targetQuery) Code(*codec.Codec) {}
+func (m *targetQuery) Code(c *codec.Codec) { codec.Bool(c, &m.RequiresHealth) }
 
 // targetOffer says that the sender would take a replica. It reserves nothing.
 type targetOffer struct {

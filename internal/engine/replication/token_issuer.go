@@ -41,7 +41,7 @@ func (i *tokenIssuer) isPending() bool {
 
 // start skips an empty log, because only the observers can tell whether an empty group is new.
 func (i *tokenIssuer) start() {
-	if len(i.log.state.newestMembership.Voters) > 1 && !i.log.isEmpty() {
+	if newest := &i.log.state.newestMembership; len(newest.Voters) > 1 && !newest.maySkipVoter() && !i.log.isEmpty() {
 		i.startStep()
 	}
 }
@@ -71,7 +71,7 @@ func (i *tokenIssuer) handleReport(sender *peer, message *report) {
 	case !i.isPending():
 	case sender == i.holder:
 		i.isConfirmed = i.isConfirmed || message.RestartToken != nil && *message.RestartToken == i.token
-	case i.holder == nil && message.IsRecovered && canHoldToken(i.log, i.env.self, sender.node) && i.stopReplica():
+	case i.holder == nil && message.IsRecovered && canHoldToken(i.log, sender.node) && i.stopReplica():
 		i.holder, i.finalSync = sender, i.env.syncs.requestSync()
 		i.token = restartToken{
 			Incarnation: i.peers.incarnation, Term: i.log.getTerm(),

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/rejoin"
 )
 
 // queryRound exists because reports are not simultaneous. One witness may report, then
@@ -14,7 +15,7 @@ const (
 	// roundRevoke makes every witness discard the previous incarnation's acknowledgments.
 	roundRevoke queryRound = iota
 	// roundCollect then finds all that those acknowledgments have decided.
-	// Each higher value repeats it; see recovery.awaitsLaterReports.
+	// Each higher value repeats it; see rejoin.RepeatCollecting.
 	roundCollect
 )
 
@@ -95,8 +96,29 @@ func (w *witnessSet) mayHaveMoved() bool {
 	return !w.log.state.newestMembership.isInitial() || !w.env.cluster.HasInitialNodeList()
 }
 
-func (w *witnessSet) queryAll() {
-	for _, node := range w.listNodes() {
+func (w *witnessSet) listSilentObservers() []model.NodeID {
+	return slices.DeleteFunc(selectOtherNodes(w.env.cluster, w.env.self, maxObserverCount), func(node model.NodeID) bool {
+		return w.peers.find(node) != nil && w.hasReported(node)
+	})
+}
+
+// updateUnheardVoters runs until the replica joins. A group of three skips no voter, and so needs no relays.
+func (w *witnessSet) updateUnheardVoters() {
+	if w.isGroupFound {
+		return
+	}
+	w.peers.unheardVoters = nil
+	if slices.ContainsFunc(w.listPossibleMemberships(), func(possible membership) bool { return possible.maySkipVoter() }) {
+		w.peers.unheardVoters = slices.DeleteFunc(w.listPossibleVoters(), func(node model.NodeID) bool {
+			return node == w.env.self || w.peers.get(node).report != nil
+		})
+	}
+}
+
+func (w *witnessSet) queryAll() { w.queryNodes(w.listNodes()) }
+
+func (w *witnessSet) queryNodes(nodes []model.NodeID) {
+	for _, node := range nodes {
 		w.peers.sendQueryOncePerTick(w.peers.get(node))
 	}
 }
@@ -108,13 +130,6 @@ func (w *witnessSet) startCollectRound() {
 	}
 }
 
-// hasEarlierReport reports whether a log in reports answers a query from before the last startCollectRound.
-func (w *witnessSet) hasEarlierReport(reports *survey) bool {
-	return slices.ContainsFunc(reports.logs, func(log voterLog) bool {
-		return log.node != w.env.self && w.peers.get(log.node).report.QueryRound != w.peers.round
-	})
-}
-
 // searchForGroup queries one node per tick, in rotation. A former member with an old or empty
 // disk thereby learns of its removal even if all the voters that it knows are gone.
 func (w *witnessSet) searchForGroup() {
@@ -123,22 +138,9 @@ func (w *witnessSet) searchForGroup() {
 	}
 }
 
-func (w *witnessSet) isOnlyLearner() bool {
-	return !slices.Contains(w.listPossibleVoters(), w.env.self)
-}
-
 func (w *witnessSet) haveVotersRecovered() bool {
 	return !slices.ContainsFunc(removeNode(w.log.state.newestMembership.Voters, w.env.self), func(node model.NodeID) bool {
 		return !w.hasReported(node) || !w.peers.get(node).report.IsRecovered
-	})
-}
-
-// mayRepeatTerm reports whether another voter's earlier incarnation can still be heard, while that voter or this one has lost its log.
-// The two may have elected a leader whose term no disk records, and whose delayed appends would pass for those of a new one.
-func (w *witnessSet) mayRepeatTerm(reports *survey) bool {
-	return !w.isOnlyLearner() && slices.ContainsFunc(reports.logs, func(log voterLog) bool {
-		isRevoking := log.node != w.env.self && !w.peers.get(log.node).report.HasRevoked
-		return isRevoking && (reports.hasLostEntries(w.env.self) || reports.hasLostEntries(log.node))
 	})
 }
 
@@ -153,32 +155,37 @@ func (w *witnessSet) findMatchingToken() *restartToken {
 	return nil
 }
 
-// isRoundComplete reports whether the reports of the current round suffice.
-func (w *witnessSet) isRoundComplete() bool {
-	if len(w.listAwaitedNodes()) == 0 {
-		return true
-	}
-	// A token proves that this log is intact, and a quorum without a pending promotion that this replica is only
-	// a learner. Either lets it join beside a dead voter.
-	voters := w.log.state.newestMembership.Voters
-	return w.findMatchingToken() != nil || w.isOnlyLearner() && hasQuorum(voters, w.hasReported)
-}
-
 // buildSurvey combines the reports of the current round with this replica's own state.
-func (w *witnessSet) buildSurvey() *survey {
+func (w *witnessSet) buildSurvey() *rejoin.Survey {
 	state := w.log.state
 	newest := &state.newestMembership
-	result := &survey{voters: newest.Voters, learners: newest.Learners, term: max(state.hardState.Term, newest.Position.Term)}
-	if token := w.findMatchingToken(); token != nil {
-		result.term = max(result.term, token.Term) // an older disk can have the same log and an earlier term
+	survey := &rejoin.Survey{
+		Self: rejoin.Report{
+			Node: w.env.self, Term: max(state.hardState.Term, newest.Position.Term),
+			Last: rejoin.Position(w.log.memory.getLastPosition()), Commit: rejoin.Position(w.log.getCommitPosition()), Lost: rejoin.Position(state.lost),
+		},
+		Voters: newest.Voters, Learners: newest.Learners, UnheardVoters: w.peers.unheardVoters, IsSettled: w.log.isMembershipSettled(),
 	}
-	result.addLog(w.env.self, w.log.memory.getLastPosition(), state.lost, w.log.getCommitPosition())
-	for _, node := range w.listNodes() {
-		if answer := w.peers.get(node).report; w.hasReported(node) {
-			result.term = max(result.term, answer.Term, answer.Membership.Position.Term)
-			result.hasLeader = result.hasLeader || answer.IsLeader
-			result.addLog(node, answer.Last, answer.Lost, answer.History.Commit)
+	for _, possible := range w.listPossibleMemberships() {
+		if possible.isNewerThan(newest) {
+			survey.PendingVoters = append(survey.PendingVoters, possible.Voters)
 		}
 	}
-	return result
+	if token := w.findMatchingToken(); token != nil {
+		survey.HasToken, survey.Self.Term = true, max(survey.Self.Term, token.Term) // an older disk can have the same log and an earlier term
+	}
+	for _, node := range w.listNodes() {
+		if !w.hasReported(node) {
+			survey.AwaitedNodes = append(survey.AwaitedNodes, node)
+			continue
+		}
+		answer := w.peers.get(node).report
+		survey.Reports = append(survey.Reports, rejoin.Report{
+			Node: node, Term: max(answer.Term, answer.Membership.Position.Term),
+			Last: rejoin.Position(answer.Last), Commit: rejoin.Position(answer.History.Commit), Lost: rejoin.Position(answer.Lost),
+			IsRecovered: answer.IsRecovered, HasRevoked: answer.HasRevoked, IsLeader: answer.IsLeader,
+			IsEarlier: answer.QueryRound != w.peers.round, RelayTargets: answer.QueryUnheardVoters,
+		})
+	}
+	return survey
 }

@@ -81,6 +81,9 @@ func (o *Options) Validate() error {
 	if slow := o.SlowNode; slices.ContainsFunc(o.Kinds, Kind.isLinkFault) && (slow.Delay <= 0 || slow.MbitPerSecond == 0) {
 		return fmt.Errorf("--slow-delay is %s and --slow-mbit-s is %d; both must be positive", slow.Delay, slow.MbitPerSecond)
 	}
+	if slices.Contains(o.Kinds, EmptyTwoDisks) && o.Cluster.ReplicaCount != config.MaxReplicationFactor {
+		return fmt.Errorf("fault %s requires --replicas %d", EmptyTwoDisks, config.MaxReplicationFactor)
+	}
 	zoneCount := len(slices.Compact(slices.Sorted(slices.Values(o.Cluster.Zones))))
 	for _, kind := range []Kind{KillZone, PartitionZone} {
 		if slices.Contains(o.Kinds, kind) && zoneCount < config.ReplicationFactor {

@@ -38,7 +38,7 @@ type injector struct {
 }
 
 // runRounds injects faults until loadContext ends, and then completes the current round.
-// Each round ends with every replica recovered, so at most one disk is ever behind.
+// Each round ends with every replica recovered, so only its own disks are ever behind.
 func (i *injector) runRounds(ctx, loadContext context.Context) error {
 	planner := newPlanner(i.options, i.cluster.ListNodeIDs())
 	for len(i.options.Kinds) > 0 && sleepFor(loadContext, time.Until(i.options.StartAt)) == nil {
@@ -108,6 +108,10 @@ func (i *injector) injectFault(ctx context.Context, fault plannedFault) error {
 		return i.injectDiskFault(ctx, fault)
 	case fault.kind.isWriteFault():
 		return i.injectWriteFault(ctx, fault)
+	case fault.kind == RestartBesideDead:
+		return i.injectRestartBesideDead(ctx, fault)
+	case fault.kind == EmptyTwoDisks:
+		return i.injectEmptyDisks(ctx, fault)
 	case fault.kind == LatentDamage:
 		return i.injectLatentDamage(ctx, fault)
 	case fault.kind == ClientKill:

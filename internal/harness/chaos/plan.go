@@ -15,33 +15,36 @@ type Kind string
 
 // Fault kinds.
 const (
-	Kill             Kind = "kill"
-	KillAll          Kind = "kill-all"
-	KillZone         Kind = "kill-zone"
-	Stop             Kind = "stop"
-	Pause            Kind = "pause"
-	Partition        Kind = "partition"
-	PartitionZone    Kind = "partition-zone"
-	OneWayPartition  Kind = "one-way-partition"
-	PartialPartition Kind = "partial-partition"
-	CutLink          Kind = "cut-link"
-	BlackHole        Kind = "black-hole"
-	SlowDial         Kind = "slow-dial"
-	EmptyDisk        Kind = "empty-disk"
-	OldDisk          Kind = "old-disk"
-	CorruptDisk      Kind = "corrupt-disk"
-	LatentDamage     Kind = "latent-damage"
-	ClientKill       Kind = "client-kill"
-	ClientPause      Kind = "client-pause"
-	SlowDisk         Kind = "slow-disk"
-	StalledDisk      Kind = "stalled-disk"
-	FullDisk         Kind = "full-disk"
-	SlowSends        Kind = "slow-sends"
-	SlowRoundTrip    Kind = "slow-round-trip"
-	SlowLink         Kind = "slow-link"
-	SlowCPU          Kind = "slow-cpu"
-	Flapping         Kind = "flapping"
-	UnevenCPU        Kind = "uneven-cpu"
+	Kill              Kind = "kill"
+	KillAll           Kind = "kill-all"
+	KillZone          Kind = "kill-zone"
+	KillTwo           Kind = "kill-two"
+	RestartBesideDead Kind = "restart-beside-dead"
+	EmptyTwoDisks     Kind = "empty-two-disks"
+	Stop              Kind = "stop"
+	Pause             Kind = "pause"
+	Partition         Kind = "partition"
+	PartitionZone     Kind = "partition-zone"
+	OneWayPartition   Kind = "one-way-partition"
+	PartialPartition  Kind = "partial-partition"
+	CutLink           Kind = "cut-link"
+	BlackHole         Kind = "black-hole"
+	SlowDial          Kind = "slow-dial"
+	EmptyDisk         Kind = "empty-disk"
+	OldDisk           Kind = "old-disk"
+	CorruptDisk       Kind = "corrupt-disk"
+	LatentDamage      Kind = "latent-damage"
+	ClientKill        Kind = "client-kill"
+	ClientPause       Kind = "client-pause"
+	SlowDisk          Kind = "slow-disk"
+	StalledDisk       Kind = "stalled-disk"
+	FullDisk          Kind = "full-disk"
+	SlowSends         Kind = "slow-sends"
+	SlowRoundTrip     Kind = "slow-round-trip"
+	SlowLink          Kind = "slow-link"
+	SlowCPU           Kind = "slow-cpu"
+	Flapping          Kind = "flapping"
+	UnevenCPU         Kind = "uneven-cpu"
 )
 
 // AllKinds lists the kinds that "all" selects.
@@ -57,9 +60,12 @@ var WriteKinds = []Kind{SlowDisk, StalledDisk, FullDisk}
 // SlowNodeKinds lists the kinds that "slow-nodes" selects. They are not in AllKinds, because they pass all client traffic through this process.
 var SlowNodeKinds = []Kind{SlowSends, SlowRoundTrip, SlowLink, SlowCPU, Flapping}
 
+// DoubleKinds lists the kinds that affect two nodes. They must be named, because they need five replicas or take long.
+var DoubleKinds = []Kind{KillTwo, RestartBesideDead, EmptyTwoDisks}
+
 // KnownKinds lists every kind of fault. KillZone and PartitionZone must be named, because they need zones.
 // SlowDial must be named, because it delays the dials of the whole run, and Stop, UnevenCPU and ClientPause because they are no failures.
-var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds, SlowNodeKinds, []Kind{BlackHole, KillZone, PartitionZone, Stop, UnevenCPU, ClientPause})
+var KnownKinds = slices.Concat(AllKinds, []Kind{SlowDial}, WriteKinds, SlowNodeKinds, DoubleKinds, []Kind{BlackHole, KillZone, PartitionZone, Stop, UnevenCPU, ClientPause})
 
 // ParseKinds parses fault names. "all" stands for AllKinds and "slow-nodes" for SlowNodeKinds. A repeated name is injected more often.
 func ParseKinds(names []string) ([]Kind, error) {
@@ -97,7 +103,7 @@ func (k Kind) isNetworkFault() bool {
 // getMinNodeCount returns the smallest cluster with a link to cut, or in which one disk is a minority.
 func (k Kind) getMinNodeCount() int {
 	switch {
-	case k.isDiskFault(), k.isWriteFault(), k == LatentDamage, k == CutLink, k == Stop, slices.Contains(SlowNodeKinds, k):
+	case k.isDiskFault(), k.isWriteFault(), k == LatentDamage, k == CutLink, k == Stop, slices.Contains(SlowNodeKinds, k), slices.Contains(DoubleKinds, k):
 		return 3
 	case k.isNetworkFault():
 		return 2
@@ -145,7 +151,7 @@ func (p *planner) planRound() []plannedFault {
 		return kind != Kill && kind != Pause && !kind.isNetworkFault()
 	})
 	otherNodes := excludeNodes(p.nodes, first.nodes)
-	if !p.options.Overlap || len(otherKinds) == 0 || len(otherNodes) < 2 || first.kind == ClientKill {
+	if !p.options.Overlap || len(otherKinds) == 0 || len(otherNodes) < 2 || first.kind == ClientKill || slices.Contains(DoubleKinds, first.kind) {
 		return []plannedFault{first}
 	}
 	second := p.planFault(otherKinds[p.random.IntN(len(otherKinds))], otherNodes)
@@ -163,7 +169,7 @@ func (p *planner) planFault(kind Kind, candidates []model.NodeID) plannedFault {
 		kind:     kind,
 		nodes:    slices.Sorted(slices.Values(p.drawNodes(kind, candidates))),
 		duration: duration,
-		random:   rand.New(rand.NewPCG(p.random.Uint64(), 0)),
+		random:   forkRandom(p.random),
 	}
 }
 
@@ -185,7 +191,7 @@ func (p *planner) drawNodes(kind Kind, candidates []model.NodeID) []model.NodeID
 	case KillZone, PartitionZone:
 		zone := p.getZone(candidates[0])
 		return slices.DeleteFunc(candidates, func(id model.NodeID) bool { return p.getZone(id) != zone })
-	case PartialPartition:
+	case PartialPartition, KillTwo, RestartBesideDead, EmptyTwoDisks:
 		return candidates[:2]
 	case Partition:
 		return candidates[:1+p.random.IntN(max((len(candidates)-1)/2, 1))]
@@ -198,6 +204,8 @@ func (p *planner) getZone(id model.NodeID) string {
 	zones := p.options.Cluster.Zones
 	return zones[int(id-1)%len(zones)]
 }
+
+func forkRandom(random *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
 
 func drawDuration(random *rand.Rand, shortest, longest time.Duration) time.Duration {
 	return shortest + time.Duration(random.Int64N(int64(longest-shortest)+1))

@@ -113,6 +113,8 @@ func (c Coverage) addEngineStats(stopped *engine.Engine) {
 	c[counterSnapshots] += replicationStats.SnapshotsInstalled
 	c[counterMembershipChanges] += replicationStats.MembershipChanges
 	c[counterRebuilds] += replicationStats.RebuildsStarted
+	c[counterDemotions] += replicationStats.Demotions
+	c[counterSkippedVoters] += replicationStats.VotersSkipped
 	c[counterIssuedTokens] += replicationStats.RestartTokensIssued
 	c[counterUsedTokens] += replicationStats.RestartTokensUsed
 	c[counterTokenMismatches] += replicationStats.RestartTokenMismatches

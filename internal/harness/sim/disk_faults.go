@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/storage/memstore"
@@ -25,13 +26,13 @@ func (f *faultInjector) rollBackDisk(target *node) ([]*node, func()) {
 	return f.replaceDisk(target, restored)
 }
 
-// replaceDisk keeps to the fault model of package replication: one damaged replica per shard at a time.
+// replaceDisk keeps to the fault model of package replication: damage to a minority of each shard at a time.
 func (f *faultInjector) replaceDisk(target *node, replacement *memstore.Disk) ([]*node, func()) {
-	if len(f.nodes) < 3 || !f.areDisksIntactExcept(target) {
+	if len(f.nodes) < 3 || !f.areDisksIntactExcept(target) && !f.mayDamageSecondDisk(target) {
 		return nil, nil
 	}
 	affected, heal := f.crashNode(target)
-	target.disk, f.damagedNode = replacement, target
+	target.disk, f.damagedNodes = replacement, append(deleteElement(f.damagedNodes, target), target)
 	clear(target.registry)
 	return affected, func() {
 		heal()
@@ -41,8 +42,18 @@ func (f *faultInjector) replaceDisk(target *node, replacement *memstore.Disk) ([
 
 // areDisksIntactExcept ignores an unrepaired replacement of the disk of excepted, which may be nil.
 func (f *faultInjector) areDisksIntactExcept(excepted *node) bool {
-	isReplacementRepaired := f.damagedNode == nil || f.damagedNode == excepted || f.isRepaired(f.damagedNode)
-	return isReplacementRepaired && !f.areDisksDetached && !f.hasDefects()
+	return f.countUnrepairedDisks(excepted) == 0 && !f.areDisksDetached && !f.hasDefects()
+}
+
+// mayDamageSecondDisk requires that every shard has always had five replicas.
+func (f *faultInjector) mayDamageSecondDisk(target *node) bool {
+	return f.plan.replicaCount == config.MaxReplicationFactor && len(f.replicas.absenceTimes) == 0 &&
+		f.countUnrepairedDisks(target) == 1 && !f.areDisksDetached && !f.hasDefects()
+}
+
+func (f *faultInjector) countUnrepairedDisks(excepted *node) int {
+	f.damagedNodes = slices.DeleteFunc(f.damagedNodes, func(n *node) bool { return n != excepted && f.isRepaired(n) })
+	return len(deleteElement(slices.Clone(f.damagedNodes), excepted))
 }
 
 func (f *faultInjector) hasDefects() bool {

@@ -57,7 +57,14 @@ func (f *faultInjector) drainNode(target *node) ([]*node, func()) {
 func (f *faultInjector) changeReplicas(*node) ([]*node, func()) {
 	shard := model.ShardID(f.random.IntN(f.plan.shardCount))
 	var desired []model.NodeID
-	for _, index := range f.random.Perm(len(f.nodes))[:min(drawElement(f.random, []int{3, 3, 3, 4}), len(f.nodes))] {
+	order, replicaCounts := f.random.Perm(len(f.nodes)), []int{3, 3, 3, 4}
+	if f.plan.replicaCount != 0 {
+		replicaCounts = []int{3, 5, 5, 5}
+	}
+	if f.countUnrepairedDisks(nil) > 1 {
+		return nil, nil // a smaller group would exceed the fault model
+	}
+	for _, index := range order[:min(drawElement(f.random, replicaCounts), len(f.nodes))] {
 		desired = append(desired, f.nodes[index].id)
 	}
 	for l := range f.listLoops {

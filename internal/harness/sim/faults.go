@@ -53,8 +53,8 @@ type faultInjector struct {
 	trackedFaults []*trackedFault
 	activeCount   int
 	healTime      time.Duration // when the last fault ended; 0 if none has
-	// damagedNode is the last node whose disk was emptied or rolled back.
-	damagedNode      *node
+	// damagedNodes have had their disks emptied or rolled back, and may not have caught up.
+	damagedNodes     []*node
 	areDisksDetached bool
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -95,6 +96,9 @@ func (s *faultScope) affectsShard(shard model.ShardID) bool {
 		if slices.Contains(voters, id) {
 			faultyCount++
 		}
+	}
+	if s.plan.replicaCount == config.MaxReplicationFactor && s.replicas.absenceTimes[shard] == nil {
+		return faultyCount > 2 || faultyCount > 0 && wasLeaderless
 	}
 	return faultyCount > 1 || faultyCount == 1 && (wasLeaderless || len(s.nodes) < 3)
 }

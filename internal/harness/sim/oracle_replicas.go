@@ -8,6 +8,11 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/replication"
 )
 
+var (
+	counterDemotions     = declareCounter("membership: a silent voter was demoted")
+	counterSkippedVoters = declareCounter("membership: a replica joined without one voter's report")
+)
+
 // replicaOracle follows the voters of each shard from its first requested move on. The requests alone do not
 // determine them: a move takes time, and a leader moves a replica again if the requested ones share a zone.
 type replicaOracle struct {

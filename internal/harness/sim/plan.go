@@ -26,7 +26,9 @@ type plan struct {
 	duration   time.Duration
 	nodeCount  int
 	shardCount int
-	zones      []string // given to the nodes in rotation
+	// replicaCount is 0 for the default.
+	replicaCount int
+	zones        []string // given to the nodes in rotation
 	// maxLoopCount bounds the event loop count, which is drawn at each start of a node.
 	maxLoopCount int
 	detector     config.Detector
@@ -129,10 +131,21 @@ func drawPlan(random randomSource) plan {
 	if p.nodeCount >= config.ReplicationFactor && random.drawBool(40) {
 		p.zones = []string{"a", "b", "c"}
 	}
+	p.drawMembership(newRandomSource(uint64(p.duration)))
 	if p.features.contains(featureSnapshots) {
 		p.snapshotInterval = random.drawLogUniform(30*time.Millisecond, 300*time.Millisecond)
 	}
 	return p
+}
+
+// drawMembership selects five replicas, and demotions within the length of a fault.
+func (p *plan) drawMembership(random randomSource) {
+	if p.nodeCount >= config.MaxReplicationFactor && random.drawBool(50) {
+		p.replicaCount = config.MaxReplicationFactor
+	}
+	if random.drawBool(40) {
+		p.timers.Demotion = 2 * p.timers.Election
+	}
 }
 
 // drawTimers also selects pins that often expire, and leases that outlast an election, which the defaults do not.

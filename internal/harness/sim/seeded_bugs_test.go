@@ -15,7 +15,7 @@ import (
 
 // findScriptViolation returns the first run of body in which the oracle detects bug, and requires that it passes without the bug.
 // Each run starts later, because an interleaving can depend on the phase of periodic timers, which any change to the start-up shifts.
-func findScriptViolation(t *testing.T, bug seededbug.Bug, body func(*script)) Result {
+func findScriptViolation(t *testing.T, bug seededbug.Bug, body func(*script), configurations ...func(*world)) Result {
 	const maxRunCount, delayStep = 20, 13 * time.Millisecond
 	defer seededbug.SetActive("")
 	for seed := range uint64(maxRunCount) {
@@ -25,7 +25,7 @@ func findScriptViolation(t *testing.T, bug seededbug.Bug, body func(*script)) Re
 				s.hasSeededBug = active != ""
 				s.runFor(time.Duration(seed) * delayStep)
 				body(s)
-			})
+			}, configurations...)
 		}
 		result := runWith(bug)
 		if len(result.Violations) == 0 {
@@ -82,6 +82,11 @@ func TestSeededBugsAreDetectedInScripts(t *testing.T) {
 			require.Positive(t, result.Report.ViolationCounts[testCase.promise], "verify reports %v", result.Report.ViolationCounts)
 		})
 	}
+}
+
+func TestSeededBugsAreDetectedWithFiveReplicas(t *testing.T) {
+	result := findScriptViolation(t, seededbug.NoRelay, runRestartBesideCutOffLeader, useFiveReplicas)
+	require.Positive(t, result.Report.ViolationCounts[verify.P5], "verify reports %v", result.Report.ViolationCounts)
 }
 
 // TestSeededBugsAreDetected searches for a run in which verify reports the bug's promise and the

@@ -69,6 +69,7 @@ func newWorld(p plan, random randomSource, options Options) *world {
 	}
 	w.cluster.ShardCount = p.shardCount
 	w.cluster.InitialNodeCount = p.nodeCount
+	w.cluster.Replicas, w.cluster.InitialReplicaCount = p.replicaCount, p.replicaCount
 	w.cluster.Detector = p.detector
 	w.cluster.Timers = p.timers
 	for index := range p.nodeCount {

@@ -48,7 +48,8 @@ func updateShardHealth(shards []shardHealth, results []nodeResult[admin.NodeRepo
 		if leader, hasLeader := leaders[shard]; hasLeader {
 			health.isReplicated = health.isReplicated || hasEnoughVoters(&leader, unusableNodes[shard])
 			health.desiredCount = len(leader.Desired)
-			health.isMoving = !slices.Equal(slices.Sorted(slices.Values(leader.Voters)), slices.Sorted(slices.Values(leader.Desired)))
+			members := slices.Concat(leader.Voters, leader.Learners)
+			health.isMoving = !slices.Equal(slices.Sorted(slices.Values(members)), slices.Sorted(slices.Values(leader.Desired)))
 		}
 	}
 }
@@ -66,13 +67,13 @@ func (s *Status) addMissingReplicas(shards []shardHealth, replicaCount int) {
 	}
 }
 
-// hasEnoughVoters ignores the additional replica of a move, whose predecessor votes until it has caught up.
+// hasEnoughVoters ignores the additional replica of a move, whose predecessor votes until it has caught up. A demoted voter is missing.
 func hasEnoughVoters(leader *replication.ReplicaStatus, unusableNodes []model.NodeID) bool {
 	currentCount := 0
 	for _, voter := range leader.Voters {
-		if !slices.Contains(leader.LaggingNodes, voter) && !slices.Contains(unusableNodes, voter) && voter != leader.AbsentVoter {
+		if !slices.Contains(leader.LaggingNodes, voter) && !slices.Contains(unusableNodes, voter) && !slices.Contains(leader.AbsentVoters, voter) {
 			currentCount++
 		}
 	}
-	return currentCount >= min(len(leader.Voters), len(leader.Desired))
+	return currentCount >= len(leader.Desired)
 }

@@ -172,7 +172,7 @@ func (s *shardView) isPlacedOn(desired []model.NodeID) bool {
 
 // listUsableNodes returns the nodes whose replicas are usable, in their own view and the leader's.
 func (s *shardView) listUsableNodes() []model.NodeID {
-	return subtractNodes(s.usableNodes, []model.NodeID{s.AbsentVoter})
+	return subtractNodes(s.usableNodes, s.AbsentVoters)
 }
 
 func (s *shardView) isMoving() bool { return !s.isServed || !s.isPlacedOn(s.Desired) }

@@ -106,7 +106,8 @@ func (s *NodeStatus) summarizeReplicas(replicaCount int) {
 			s.LeaderlessReplicas++
 		}
 		s.unreadyVoters.addReplica(replica)
-		isDegraded := len(replica.LaggingNodes) > 0 || replica.AbsentVoter != 0 || !replica.IsUsable() || len(replica.Desired) < replicaCount
+		isDegraded := len(replica.LaggingNodes) > 0 || len(replica.AbsentVoters) > 0 || !replica.IsUsable() || len(replica.Desired) < replicaCount ||
+			len(replica.Learners) > 0 && len(replica.Voters) < len(replica.Desired)
 		if replica.Role == replication.RoleLeader && isDegraded {
 			s.DegradedShards++
 		}

@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	// replicationFactor applies unless a shard's records show more voters.
 	replicationFactor = 3
 	// RecoveryMargin is how long after a fault a replica may still catch up, and clients may still see its effects.
 	// It never excuses a late cycle.
@@ -183,8 +184,9 @@ func (m *faultModel) findShardOutages(f *fault, shard model.ShardID, addOutage f
 	addOutage(outage{active.Intersect(steady.Interval{Start: 0, End: nextOpenTime}), f, "leader"})
 }
 
-// mayBreakQuorum assumes that any faulty node may host a replica that is not in knownReplicas.
-func (m *faultModel) mayBreakQuorum(f *fault, concurrent []*fault, knownReplicas []model.NodeID) bool {
+// mayBreakQuorum assumes that any faulty node may host a replica that is not in replicas.
+func (m *faultModel) mayBreakQuorum(f *fault, concurrent []*fault, replicas replicaSet) bool {
+	knownReplicas := replicas.nodes
 	if len(knownReplicas) >= m.replicaCount && !slices.ContainsFunc(knownReplicas, f.affectsNode) {
 		return false
 	}
@@ -197,6 +199,9 @@ func (m *faultModel) mayBreakQuorum(f *fault, concurrent []*fault, knownReplicas
 				others = appendUnique(others, node)
 			}
 		}
+	}
+	if replicas.isLargeGroup() {
+		return replicas.lacksQuorum(known)
 	}
 	return 2*(len(known)+len(others)) >= m.replicaCount
 }

@@ -44,7 +44,7 @@ func (s *Survey) findMissingLastRuns() {
 // isFinalVoter reports whether node is in the last logged voter list of some shard.
 func (s *Survey) isFinalVoter(node model.NodeID) bool {
 	for _, timeline := range s.shards {
-		if slices.Contains(timeline.findReplicas(steady.Interval{Start: steady.MaxTime, End: steady.MaxTime}), node) {
+		if slices.Contains(timeline.findReplicas(steady.Interval{Start: steady.MaxTime, End: steady.MaxTime}).nodes, node) {
 			return true
 		}
 	}

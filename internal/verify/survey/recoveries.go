@@ -49,15 +49,31 @@ func (m *faultModel) loadRecoveries() {
 	}
 }
 
+// listUnavailableNodes returns those of nodes that have a fault, or a recovering replica of shard, at some time in period.
+func (m *faultModel) listUnavailableNodes(shard model.ShardID, period steady.Interval, nodes []model.NodeID) []model.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node model.NodeID) bool {
+		for run, recovery := range m.recoveries[shard] {
+			if run.node == node && recovery.Overlaps(period) {
+				return false
+			}
+		}
+		return !slices.ContainsFunc(m.faults, func(f *fault) bool { return f.affectsNode(node) && f.Widen(m.clockTolerance).Overlaps(period) })
+	})
+}
+
 // findRecoveryOutages reports the parts of f in which it affects one voter of shard, while another is recovering.
-// A recovery alone excuses nothing.
+// A recovery alone excuses nothing, and five voters need a third that is unavailable.
 func (m *faultModel) findRecoveryOutages(f *fault, shard model.ShardID, addOutage func(outage)) {
 	for run, recovery := range m.recoveries[shard] {
 		period := f.Widen(m.clockTolerance).Intersect(recovery)
 		if period.IsEmpty() {
 			continue
 		}
-		voters := m.survey.getTimeline(shard).findReplicas(period)
+		replicas := m.survey.getTimeline(shard).findReplicas(period)
+		if replicas.isLargeGroup() && !replicas.lacksQuorum(m.listUnavailableNodes(shard, period, replicas.nodes)) {
+			continue
+		}
+		voters := replicas.nodes
 		if slices.Contains(voters, run.node) && slices.ContainsFunc(voters, func(node model.NodeID) bool { return node != run.node && f.affectsNode(node) }) {
 			addOutage(outage{period, f, "quorum"})
 		}

@@ -35,13 +35,33 @@ type shardTimeline struct {
 type replicaObservation struct {
 	period steady.Interval
 	nodes  []model.NodeID
-	// isComplete means that nodes are all voters.
+	// isComplete means that nodes are the recording one, followed by all voters.
 	isComplete bool
 }
 
-// findReplicas returns the nodes that may have been voters during period. No record marks the instant of
-// a replica move, so these are the nodes seen from the last voter list before it to the first one after it.
-func (t *shardTimeline) findReplicas(period steady.Interval) (replicas []model.NodeID) {
+// replicaSet has the nodes that may have been a shard's voters during some period, and the voter lists among them.
+type replicaSet struct {
+	nodes      []model.NodeID
+	voterLists [][]model.NodeID
+}
+
+// isLargeGroup reports whether the shard has had at least four voters throughout.
+func (s *replicaSet) isLargeGroup() bool {
+	return len(s.voterLists) > 0 && !slices.ContainsFunc(s.voterLists, func(voters []model.NodeID) bool { return len(voters) <= replicationFactor })
+}
+
+// lacksQuorum reports whether the unavailable nodes are three of a large group, or half of one of its voter lists.
+func (s *replicaSet) lacksQuorum(unavailable []model.NodeID) bool {
+	countUnavailable := func(nodes []model.NodeID) int {
+		return len(slices.DeleteFunc(slices.Clone(nodes), func(node model.NodeID) bool { return !slices.Contains(unavailable, node) }))
+	}
+	return countUnavailable(s.nodes) >= 3 ||
+		slices.ContainsFunc(s.voterLists, func(voters []model.NodeID) bool { return 2*countUnavailable(voters) >= len(voters) })
+}
+
+// findReplicas returns the replicas during period. No record marks the instant of a replica move,
+// so these are the nodes seen from the last voter list before it to the first one after it.
+func (t *shardTimeline) findReplicas(period steady.Interval) (replicas replicaSet) {
 	window := steady.Interval{Start: -steady.MaxTime, End: 2 * steady.MaxTime}
 	for _, seen := range t.observations {
 		if seen.isComplete && seen.period.End < period.Start {
@@ -53,7 +73,10 @@ func (t *shardTimeline) findReplicas(period steady.Interval) (replicas []model.N
 	for _, seen := range t.observations {
 		if seen.period.Overlaps(window) {
 			for _, node := range seen.nodes {
-				replicas = appendUnique(replicas, node)
+				replicas.nodes = appendUnique(replicas.nodes, node)
+			}
+			if seen.isComplete {
+				replicas.voterLists = append(replicas.voterLists, seen.nodes[1:])
 			}
 		}
 	}
