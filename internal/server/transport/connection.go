@@ -55,9 +55,21 @@ func (c *connection) writePacket(outgoing *packet) {
 	defer bufferpool.Release(encoded)
 	c.counters.writes.Add(1)
 	c.counters.sentBytes.Add(uint64(len(encoded)))
-	if _, err := c.stream.Write(encoded); err != nil {
+	if c.writeBytes(encoded) != nil {
 		c.closeSocket()
 	}
+}
+
+func (c *connection) writeBytes(data []byte) error {
+	const maxRecordBytes = 16 << 10
+	write := func() error {
+		_, err := c.stream.Write(data)
+		return err
+	}
+	if _, usesTLS := c.stream.(*tls.Conn); usesTLS && len(data) > maxRecordBytes {
+		return c.socket.joinWrites(len(data), write)
+	}
+	return write()
 }
 
 func (c *connection) closeSocket() {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,9 @@ type socket struct {
 	mutex      sync.Mutex
 	backlog    []byte
 	isDraining bool
+	// While isCorked, Write only appends to corked.
+	isCorked bool
+	corked   []byte
 }
 
 // newSocket takes ownership of connection, and closes it when lifetime ends.
@@ -54,6 +58,30 @@ func (s *socket) Read(buffer []byte) (int, error) {
 func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.isCorked {
+		s.corked = append(s.corked, data...)
+		return len(data), nil
+	}
+	return s.sendBytes(data)
+}
+
+// joinWrites sends with one system call the about byteCount bytes that write passes to Write. TLS would make a call for each record.
+func (s *socket) joinWrites(byteCount int, write func() error) error {
+	const overheadDivisor = 16
+	s.mutex.Lock()
+	s.isCorked, s.corked = true, bufferpool.Allocate(byteCount + byteCount/overheadDivisor)[:0]
+	s.mutex.Unlock()
+	writeError := write()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, sendError := s.sendBytes(s.corked)
+	bufferpool.Release(s.corked)
+	s.isCorked, s.corked = false, nil
+	return errors.Join(writeError, sendError)
+}
+
+// sendBytes requires that the caller holds mutex.
+func (s *socket) sendBytes(data []byte) (int, error) {
 	rest := data
 	if !s.isDraining {
 		// After an error, drainBacklog repeats the write and closes the socket.
