@@ -47,6 +47,7 @@ type Group struct {
 	routedFrames sync.Pool
 	runningLoops atomic.Int32 // in an iteration
 	lastFlush    atomic.Int64 // of network, by readQueueClock
+	pacer        busyPacer
 	stopping     chan struct{}
 	isStopping   atomic.Bool // stopping is closed; cheaper to poll
 	goroutines   sync.WaitGroup

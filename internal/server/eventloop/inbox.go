@@ -3,6 +3,7 @@ package eventloop
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/wakeup"
 	"github.com/edgechase/edgechase/internal/engine/scheduler"
@@ -19,10 +20,15 @@ type inbox struct {
 	hasSpace   sync.Cond
 	queued     *scheduler.Inbox // nil once closed
 	isSleeping bool
+	// pauseTimer is running while isPausing.
+	isPausing  bool
+	pauseTimer *time.Timer
 }
 
 func newInbox(queued *scheduler.Inbox) *inbox {
 	box := &inbox{wakeUp: wakeup.NewSignal(), queued: queued}
+	box.pauseTimer = time.AfterFunc(time.Hour, box.wakeUp.Notify)
+	box.pauseTimer.Stop()
 	box.hasSpace.L = &box.mutex
 	return box
 }
@@ -55,10 +61,10 @@ func (b *inbox) unlockAndWake() {
 	if b.queued != nil && b.queued.HasUrgentInput() {
 		b.hasUrgentInput.Store(true)
 	}
-	wasSleeping := b.isSleeping
-	b.isSleeping = false
+	shouldWake := b.isSleeping || b.isPausing && b.queued != nil && b.queued.HasUrgentMessage()
+	b.isSleeping, b.isPausing = false, b.isPausing && !shouldWake
 	b.mutex.Unlock()
-	if wasSleeping {
+	if shouldWake {
 		b.wakeUp.Notify()
 	}
 }
@@ -67,7 +73,7 @@ func (b *inbox) moveInputTo(target *scheduler.Scheduler) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.hasUrgentInput.Store(false)
-	b.isSleeping = false
+	b.isSleeping, b.isPausing = false, false
 	if b.queued != nil {
 		target.TakeInput(b.queued)
 		b.hasSpace.Broadcast()
@@ -80,6 +86,19 @@ func (b *inbox) beginSleep() bool {
 	defer b.mutex.Unlock()
 	b.isSleeping = b.queued == nil || b.queued.IsEmpty()
 	return b.isSleeping
+}
+
+// waitForUrgentMessage returns after timeout at the latest. It may consume a value of wakeUp, so an iteration must follow.
+func (b *inbox) waitForUrgentMessage(timeout time.Duration) {
+	b.mutex.Lock()
+	isPausing := b.queued != nil && !b.queued.HasUrgentMessage()
+	b.isPausing = isPausing
+	b.mutex.Unlock()
+	if isPausing {
+		b.pauseTimer.Reset(timeout)
+		<-b.wakeUp
+		b.pauseTimer.Stop()
+	}
 }
 
 // close discards all present and future inputs.

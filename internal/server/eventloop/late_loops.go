@@ -38,7 +38,7 @@ func (l *Loop) IsLate() bool {
 	return l.heartbeats.repeater.IsLate(readQueueClock() - time.Duration(l.heartbeats.iterationEnd.Load()))
 }
 
-// watchLoops repeats the heartbeats of late loops until the group stops.
+// watchLoops repeats the heartbeats of late loops, and updates the busyPacer, until the group stops.
 func (g *Group) watchLoops() {
 	ticker := time.NewTicker(g.Loops[0].heartbeats.repeater.GetInterval())
 	defer ticker.Stop()
@@ -48,6 +48,7 @@ func (g *Group) watchLoops() {
 			return
 		case <-ticker.C:
 		}
+		g.pacer.updateInterval(readQueueClock(), len(g.Loops))
 		for _, loop := range g.Loops {
 			loop.heartbeats.repeatHeartbeats(g.network)
 		}

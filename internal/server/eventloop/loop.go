@@ -32,6 +32,8 @@ type Loop struct {
 	inbox      *inbox
 	stats      Stats
 	heartbeats sharedRepeater
+	// iterationStart is a reading of readQueueClock.
+	iterationStart time.Duration
 }
 
 func newLoop(group *Group, index, loopCount int, cluster *config.Cluster) *Loop {
@@ -111,7 +113,10 @@ func (l *Loop) run() {
 
 // waitForWork sleeps until an input arrives or a timer is due. It returns false once the group stops.
 func (l *Loop) waitForWork(timer *wakeUpTimer) bool {
-	if l.beginSleep() {
+	if delay := l.group.pacer.computeDelay(l.iterationStart); delay > 0 && !l.scheduler.HasWork() {
+		l.inbox.waitForUrgentMessage(delay)
+		l.paceIteration()
+	} else if l.beginSleep() {
 		timer.setDeadline(l.scheduler.GetNextDeadline())
 		<-l.inbox.wakeUp
 		l.paceIteration()
@@ -130,11 +135,12 @@ func (l *Loop) beginSleep() bool { return !l.scheduler.HasWork() && l.inbox.begi
 
 func (l *Loop) runIteration() {
 	l.group.runningLoops.Add(1)
-	start := readQueueClock()
+	l.iterationStart = readQueueClock()
 	l.scheduler.RunIteration()
 	l.group.finishIteration(readQueueClock())
 	l.stats.Iterations++
 	end := readQueueClock()
-	l.Context.BusyTime += end - start
+	l.Context.BusyTime += end - l.iterationStart
+	l.group.pacer.busyTime.Add(int64(end - l.iterationStart))
 	l.heartbeats.iterationEnd.Store(int64(end))
 }

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 func TestNetworkQueueDelayPacesIterationsAndCountsAsQueueDelay(t *testing.T) {
@@ -26,5 +29,38 @@ func TestNetworkQueueDelayPacesIterationsAndCountsAsQueueDelay(t *testing.T) {
 			group.Loops[0].runIteration()
 			require.Equal(t, step.queueDelay, group.Loops[0].Context.QueueDelay())
 		}
+	})
+}
+
+func TestBusyIntervalFollowsTheMeanUtilization(t *testing.T) {
+	const loopCount, period = 4, 100 * time.Millisecond
+	var pacer busyPacer
+	for _, step := range []struct {
+		busyLoopCount    float64
+		expectedInterval time.Duration
+	}{{1, 0}, {3.6, maxBusyInterval}, {2.9, maxBusyInterval / 2}, {2.4, 0}} {
+		for range 30 {
+			pacer.busyTime.Add(int64(step.busyLoopCount * float64(period)))
+			pacer.updateInterval(pacer.sampleTime+period, loopCount)
+		}
+		require.InDelta(t, int64(step.expectedInterval), pacer.interval.Load(), float64(maxBusyInterval/100))
+	}
+}
+
+func TestOnlyAnUrgentMessageEndsTheBusyInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const arrivalDelay = maxBusyInterval / 4
+		group, _, _ := newManualGroup(1)
+		group.pacer.interval.Store(int64(maxBusyInterval))
+		loop := group.Loops[0]
+		measureWait := func(addInput func()) time.Duration {
+			loop.runIteration()
+			time.AfterFunc(arrivalDelay, addInput)
+			loop.waitForWork(nil)
+			return readQueueClock() - loop.iterationStart
+		}
+		require.Equal(t, maxBusyInterval, measureWait(func() { loop.PostUrgent(func() {}) }))
+		frame := wire.AppendEnvelope(makeFrame(0, ""), new(codec.Codec), 0, 0, &wire.IntentAck{})
+		require.Equal(t, arrivalDelay, measureWait(func() { group.HandleFrame(peerNode, frame) }))
 	})
 }
