@@ -45,14 +45,14 @@ func (s *stream) queueCall(call *pb.Call) (isQueued bool) {
 	if call.Begin {
 		slot.sequence = call.TxnSequence
 	}
-	// A call with values is the last of its attempt, so unpinAttempt follows its reply.
+	// A call with values is the last of its attempt, so removeAttempt follows its reply.
 	if byteCount > 0 || call.Operation == pb.Operation_OPERATION_RESUME {
 		slot.pinnedInput, slot.isFirstCallPinned = selected, call.Begin && call.Resume == nil
 	}
 	if byteCount > 0 && selected == &s.main {
 		slot.commitTime = time.Since(processStart)
-		slot.mainBytes += byteCount
-		s.mainBytesByClass[slot.attempt.options.Class] += byteCount
+		slot.mainBytes += int32(byteCount)
+		s.addMainBytes(slot, byteCount)
 	}
 	s.appendCall(selected, call)
 	return true
@@ -63,22 +63,20 @@ func (s *stream) selectInput(slot *handleSlot, byteCount int) *input {
 	switch {
 	case slot.pinnedInput != nil:
 		return slot.pinnedInput
-	case byteCount > 0 && s.mainBytesByClass[slot.attempt.options.Class]+byteCount > maxMainBytesPerClass:
+	case byteCount > 0 && s.mainBytesByClass.Get(slot.attempt.options.Class)+byteCount > maxMainBytesPerClass:
 		return &s.bulk
 	default:
 		return &s.main
 	}
 }
 
-// unpinAttempt needs s.mutex.
-func (s *stream) unpinAttempt(slot *handleSlot) {
-	if slot.mainBytes == 0 {
-		return
-	}
-	if class := slot.attempt.options.Class; s.mainBytesByClass[class] == slot.mainBytes {
-		delete(s.mainBytesByClass, class)
+// addMainBytes needs s.mutex.
+func (s *stream) addMainBytes(slot *handleSlot, byteCount int) {
+	class := slot.attempt.options.Class
+	if total := s.mainBytesByClass.Get(class) + byteCount; total == 0 {
+		s.mainBytesByClass.Delete(class)
 	} else {
-		s.mainBytesByClass[class] -= slot.mainBytes
+		s.mainBytesByClass.Set(class, total)
 	}
 }
 

@@ -13,7 +13,7 @@ type handleTable struct {
 	lastHandle uint64
 }
 
-// handleSlot is what a stream knows of an attempt. The stream's mutex guards it, and the fields of the attempt that do not change while it has a slot.
+// handleSlot is what a stream knows of an attempt, in one cache line. The stream's mutex guards it, and the fields of the attempt that do not change while it has a slot.
 type handleSlot struct {
 	handle  uint64
 	attempt *attempt // nil if the slot is free
@@ -23,10 +23,10 @@ type handleSlot struct {
 	sequence uint64
 	// pinnedInput, unless it is nil, has an unanswered call with values or a resume, which further calls must not overtake.
 	pinnedInput *input
-	// mainBytes is the attempt's share of stream.mainBytesByClass.
-	mainBytes int
 	// commitTime, unless it is 0, is when its commit was queued on the main input. It counts from processStart.
 	commitTime time.Duration
+	// mainBytes is the attempt's share of stream.mainBytesByClass.
+	mainBytes int32
 	// isFirstCallPinned means that the unanswered call begins the transaction.
 	isFirstCallPinned bool
 	isReplyDue        bool

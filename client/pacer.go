@@ -8,14 +8,16 @@ import (
 )
 
 const (
-	// The interval between ticks is the largest doubling of minTickInterval that fits ticksPerCommit times into a commit's latency.
-	// A node that is saturated or far away thus gets larger batches.
-	minTickInterval, maxTickInterval = 500 * time.Microsecond, 2 * time.Millisecond
-	ticksPerCommit                   = 8
+	// The interval between ticks is minTickInterval, and doubles at a commit latency of slowCommitLatency and of verySlowCommitLatency.
+	// A node that is busy or far away thus gets larger batches. A call waits for one interval on average.
+	minTickInterval                          = 500 * time.Microsecond
+	slowCommitLatency, verySlowCommitLatency = 4 * time.Millisecond, 12 * time.Millisecond
 	// minReadInterval is the resolution of Go's timers in an idle process.
 	minReadInterval = time.Millisecond
 	// minPacedTransactions and minCallsPerTick exempt a connection with too few transactions to form batches.
 	minPacedTransactions, minCallsPerTick = 16, 2
+	// Below minPacedReadRate calls a second, paced reads would save too little for their delay.
+	minPacedReadRate = 8000
 	// Above maxExpeditedBytesPerSecond, or about 30,000 calls, a connection is paced also for the holders of contended rows.
 	// Some row is then nearly always contended, and exemptions would add a tenth to the client's CPU time.
 	maxExpeditedBytesPerSecond = 1536 << 10
@@ -78,14 +80,16 @@ func (p *pacer) finishWrite(written traffic, openCount int64) {
 
 func (p *pacer) chooseIntervals(elapsed time.Duration, openCount int64) {
 	p.isBusy.Store(float64(p.sample.byteCount) > maxExpeditedBytesPerSecond*elapsed.Seconds())
-	interval := maxTickInterval
-	for interval > minTickInterval && ticksPerCommit*interval > p.sample.commitLatency {
-		interval /= 2
+	interval := minTickInterval
+	if latency := p.sample.commitLatency; latency >= verySlowCommitLatency {
+		interval *= 4
+	} else if latency >= slowCommitLatency {
+		interval *= 2
 	}
 	if openCount < minPacedTransactions || time.Duration(p.sample.callCount)*interval < minCallsPerTick*elapsed {
 		interval = 0
 	}
-	if p.writeInterval = interval; p.hasHolder.Swap(false) || interval < minReadInterval {
+	if p.writeInterval = interval; p.hasHolder.Swap(false) || interval < minReadInterval || float64(p.sample.callCount) < minPacedReadRate*elapsed.Seconds() {
 		interval = 0
 	}
 	p.readInterval.Store(int64(interval))
@@ -109,10 +113,10 @@ func (m *medianEstimate) addSample(sample time.Duration) {
 	const stepDivisor = 16
 	switch step := *m/stepDivisor + 1; {
 	case *m == 0:
-		*m = medianEstimate(min(sample, ticksPerCommit*maxTickInterval))
+		*m = medianEstimate(min(sample, verySlowCommitLatency))
 	case medianEstimate(sample) < *m:
 		*m -= step
-	case *m < medianEstimate(2*ticksPerCommit*maxTickInterval): // A higher one would only delay its return.
+	case *m < medianEstimate(2*verySlowCommitLatency): // A higher one would only delay its return.
 		*m += step
 	}
 }

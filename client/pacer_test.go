@@ -15,7 +15,7 @@ type pacedLoad struct {
 	hasHolder bool
 }
 
-var steadyLoad = pacedLoad{traffic: traffic{callCount: 10_000, commitLatency: 8 * time.Millisecond}, openCount: minPacedTransactions}
+var steadyLoad = pacedLoad{traffic: traffic{callCount: 10_000, commitLatency: slowCommitLatency}, openCount: minPacedTransactions}
 
 // measureIntervals returns the mean time between writes, and that between reads, after load.
 func measureIntervals(load pacedLoad) (writeInterval, readInterval time.Duration) {
@@ -49,9 +49,10 @@ func TestPacingFollowsTheLoad(t *testing.T) {
 		expectedWrite, expectedRead time.Duration
 	}{
 		"steady":           {func(*pacedLoad) {}, tick, tick},
-		"slow commits":     {func(l *pacedLoad) { l.commitLatency = time.Second }, maxTickInterval, maxTickInterval},
+		"slow commits":     {func(l *pacedLoad) { l.commitLatency = time.Second }, 2 * tick, 2 * tick},
 		"fast commits":     {func(l *pacedLoad) { l.commitLatency-- }, minTickInterval, 0},
 		"no commits":       {func(l *pacedLoad) { l.commitLatency = 0 }, minTickInterval, 0},
+		"few reads":        {func(l *pacedLoad) { l.callCount = minPacedReadRate - 1 }, tick, 0},
 		"few calls":        {func(l *pacedLoad) { l.callCount = 1900 }, 0, 0},
 		"few transactions": {func(l *pacedLoad) { l.openCount-- }, 0, 0},
 		"holder":           {func(l *pacedLoad) { l.hasHolder, l.byteCount = true, maxExpeditedBytesPerSecond/2 }, 0, 0},

@@ -10,12 +10,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/begincredit"
 	"github.com/edgechase/edgechase/internal/base/bufferpool"
+	"github.com/edgechase/edgechase/internal/base/flatmap"
+	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 )
 
@@ -28,24 +31,26 @@ type stream struct {
 	connection *connection
 	session    grpc.ClientStream
 	placement  atomic.Pointer[pb.Placement]
-	openCount  atomic.Int64 // transactions that have begun and not ended
-	isPingDue  atomic.Bool
 	clock      clusterClock
-	roundTrips roundTripMeter
 
-	mutex      sync.Mutex
-	main, bulk input
-	credits    *begincredit.Queue
+	_         cpu.CacheLinePad // Each call reads the fields above, and changes the next ones.
+	mutex     sync.Mutex
+	openCount atomic.Int64 // transactions that have begun and not ended
+	// callCount counts the calls since the last takeMessages.
+	callCount        int
+	hasFailed        bool
+	commitLatency    medianEstimate
+	handles          handleTable
+	main, bulk       input
+	mainBytesByClass flatmap.Map[string, int]
+	credits          *begincredit.Queue
 	// creditTimer runs the timers of credits at creditTimerDeadline.
 	creditTimer         *time.Timer
 	creditTimerDeadline time.Duration
-	handles             handleTable
-	mainBytesByClass    map[string]int
-	hasFailed           bool
-	// callCount counts the calls since the last takeMessages.
-	callCount     int
-	commitLatency medianEstimate
 
+	_          cpu.CacheLinePad
+	isPingDue  atomic.Bool
+	roundTrips roundTripMeter
 	// The receiver owns these. They have the replies of one message.
 	elements [][]byte
 	accepted []acceptedReply
@@ -60,7 +65,7 @@ type acceptedReply struct {
 func newStream(c *connection, session grpc.ClientStream) *stream {
 	s := &stream{
 		connection: c, session: session, main: input{queued: c.queued},
-		handles: makeHandleTable(), mainBytesByClass: map[string]int{}, creditTimerDeadline: math.MaxInt64,
+		handles: makeHandleTable(), creditTimerDeadline: math.MaxInt64,
 	}
 	s.credits = begincredit.NewQueue((*creditOutput)(s))
 	return s
@@ -82,10 +87,12 @@ func (s *stream) addAttempt(a *attempt, call *pb.Call) (isAccepted bool) {
 }
 
 func (s *stream) removeAttempt(handle uint64) {
-	s.openCount.Add(-1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.unpinAttempt(s.handles.findSlot(handle))
+	s.openCount.Add(-1)
+	if slot := s.handles.findSlot(handle); slot.mainBytes > 0 {
+		s.addMainBytes(slot, -int(slot.mainBytes))
+	}
 	s.handles.freeHandle(handle)
 	s.credits.ReturnCredit(handle, nil)
 	s.scheduleCreditTimer()
@@ -187,6 +194,9 @@ func (s *stream) receiveResponse(message *rpcbatch.Message) error {
 // deliverReplies passes s.elements to the executors. It holds the mutex neither for a copy nor for the post function of a Pipeline.
 func (s *stream) deliverReplies() {
 	s.mutex.Lock()
+	for _, encoded := range s.elements {
+		prefetch.LoadObject(s.handles.getSlot(peekHandle(encoded)))
+	}
 	for _, encoded := range s.elements {
 		if reply, isDue := s.acceptReply(encoded); isDue {
 			s.accepted = append(s.accepted, reply)

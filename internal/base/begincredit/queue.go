@@ -17,6 +17,7 @@ import (
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/flatmap"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
 )
@@ -49,7 +50,7 @@ type Queue struct {
 	stream  Stream
 	classes map[classKey]*class
 	// sent has the calls that use a credit, and queued those that wait for one, by handle.
-	sent         map[uint64]sentCall
+	sent         flatmap.Map[uint64, sentCall]
 	queued       map[uint64]*queuedCall
 	timers       timers.Queue
 	lastSequence uint64
@@ -69,7 +70,7 @@ type sentCall struct {
 
 // NewQueue returns an empty Queue.
 func NewQueue(stream Stream) *Queue {
-	return &Queue{stream: stream, classes: map[classKey]*class{}, sent: map[uint64]sentCall{}, queued: map[uint64]*queuedCall{}}
+	return &Queue{stream: stream, classes: map[classKey]*class{}, queued: map[uint64]*queuedCall{}}
 }
 
 // InterceptCall must see each call of the stream. If it returns true, it has queued a copy of call or answered it.
@@ -84,9 +85,9 @@ func (q *Queue) InterceptCall(call *pb.Call) bool {
 		return true
 	}
 	if call.GetOperation() == pb.Operation_OPERATION_CANCEL {
-		if sent, isSent := q.sent[call.GetHandle()]; isSent {
+		if sent, isSent := q.sent.Lookup(call.GetHandle()); isSent {
 			sent.limitTime = q.stream.GetTime()
-			q.sent[call.GetHandle()] = sent
+			q.sent.Set(call.GetHandle(), sent)
 		}
 	}
 	// A resumed transaction holds locks. AsyncTxn reuses the fields of a first call for its resume.
@@ -131,12 +132,12 @@ func (q *Queue) takeCredit(w *window, call *pb.Call) {
 	if call.GetNoWait() || call.GetTimeoutUs() != 0 {
 		sent.limitTime = sent.sendTime + convertLimit(call.GetTimeoutUs())
 	}
-	q.sent[call.GetHandle()] = sent
+	q.sent.Set(call.GetHandle(), sent)
 }
 
 // HandleReply takes the reply to a first call once the application has it. A slow application thus begins fewer transactions.
 func (q *Queue) HandleReply(reply *pb.Reply) {
-	sent, isSent := q.sent[reply.GetHandle()]
+	sent, isSent := q.sent.Lookup(reply.GetHandle())
 	if !isSent {
 		return
 	}
@@ -154,8 +155,8 @@ func (q *Queue) HandleReply(reply *pb.Reply) {
 
 // ReturnCredit forgets the first call of handle, if that is unanswered. report may be nil.
 func (q *Queue) ReturnCredit(handle uint64, report *pb.AdmissionReport) {
-	if sent, isSent := q.sent[handle]; isSent {
-		delete(q.sent, handle)
+	if sent, isSent := q.sent.Lookup(handle); isSent {
+		q.sent.Delete(handle)
 		if report != nil {
 			sent.window.applyReport(report, sent.sendTime, q.stream.GetTime())
 		}
@@ -168,7 +169,7 @@ func (q *Queue) ReturnCredit(handle uint64, report *pb.AdmissionReport) {
 
 // HandleNotice keeps a call that waits for its own row or shard from delaying the others of its class.
 func (q *Queue) HandleNotice(notice *pb.WaitNotice) {
-	sent, isSent := q.sent[notice.GetHandle()]
+	sent, isSent := q.sent.Lookup(notice.GetHandle())
 	if !isSent {
 		return
 	}
@@ -186,7 +187,7 @@ func (q *Queue) HandleNotice(notice *pb.WaitNotice) {
 			own.general.usedCount--
 			scoped.usedCount++
 			sent.window = scoped
-			q.sent[notice.GetHandle()] = sent
+			q.sent.Set(notice.GetHandle(), sent)
 			q.sendBacklog(&own.general)
 		}
 	}

@@ -117,7 +117,7 @@ func TestWindowKeepsTheNodeBusyWithAShortQueue(t *testing.T) {
 		s.beginCalls(maxQueuedCalls, "key")
 		var idleTime, maxDelay, busyUntil time.Duration
 		for s.now < 30*time.Second {
-			sendTime := s.sent[s.sentCalls[0].GetHandle()].sendTime
+			sendTime := s.sent.Get(s.sentCalls[0].GetHandle()).sendTime
 			delay := max(busyUntil-sendTime, 0)
 			if s.now > 15*time.Second {
 				idleTime, maxDelay = idleTime+max(sendTime-busyUntil, 0), max(maxDelay, delay)

@@ -46,6 +46,13 @@ func (e *execution) releaseDocuments() {
 	}
 }
 
+// releaseCopiedDocuments follows a commit call. An AsyncTxn has copied its values, so the next commit can use the same cached buffer.
+func (e *execution) releaseCopiedDocuments() {
+	if _, hasCopy := e.txn.(clusterTxn); hasCopy {
+		e.releaseDocuments()
+	}
+}
+
 func updatesDocument(step trace.Step) bool { return step.ValueBytes > 0 && !step.IsInsert }
 
 // appendAddSteps appends the steps with which a node runs add. Their values are valid until releaseDocuments.

@@ -5,9 +5,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/edgechase/edgechase/client"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/prefetch"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/base/wakeup"
 	"github.com/edgechase/edgechase/internal/harness/document"
@@ -126,6 +128,7 @@ func (l *eventLoop) startArrivals(now time.Duration) time.Duration {
 			return transaction.Start
 		}
 		l.arrivals[0], l.arrivals = nil, l.arrivals[1:]
+		l.prefetchArrivals()
 		l.newStartCount++
 		if l.isInterrupted {
 			l.unfinished.Done()
@@ -137,6 +140,16 @@ func (l *eventLoop) startArrivals(now time.Duration) time.Duration {
 		l.barriers.dropMissingMembers()
 	}
 	return math.MaxInt64
+}
+
+// prefetchArrivals loads what the next arrivals need, which another core has written. Each pointer takes one more arrival.
+func (l *eventLoop) prefetchArrivals() {
+	if len(l.arrivals) >= 3 {
+		prefetch.LoadObject(l.arrivals[2])
+		prefetch.LoadSlice(l.arrivals[1].Steps)
+		prefetch.LoadObject(unsafe.StringData(l.arrivals[0].ID))
+		prefetch.LoadObject(unsafe.StringData(l.arrivals[0].Steps[0].Key))
+	}
 }
 
 func (l *eventLoop) hasArrivals() bool {
@@ -154,7 +167,10 @@ func (l *eventLoop) publishProgress() {
 	}
 	if len(l.finishedExecutions) > 0 {
 		l.recorder.addTransactions(l.finishedExecutions)
-		l.idleExecutions = append(l.idleExecutions, l.finishedExecutions...)
+		for _, finished := range l.finishedExecutions {
+			finished.transaction.Recycle()
+			finished.transaction, l.idleExecutions = nil, append(l.idleExecutions, finished)
+		}
 		if l.closedLoop != nil {
 			l.closedLoop.releaseClients(len(l.finishedExecutions))
 		}

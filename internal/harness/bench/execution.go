@@ -20,7 +20,7 @@ type execution struct {
 	txn  targetTxn
 	// pipelined is txn if Options.Pipeline is set and txn supports it, and otherwise nil.
 	pipelined   PipelinedTxn
-	transaction trace.Transaction
+	transaction *trace.Transaction
 	// steps and barriers[reachedBarrierCount:] are those that the attempt has yet to reach.
 	steps               []trace.Step
 	barriers            []*barrier
@@ -48,7 +48,7 @@ type execution struct {
 }
 
 func (e *execution) start(transaction *trace.Transaction, handleFinalRead finalReadHandler) {
-	e.transaction = *transaction
+	e.transaction = transaction
 	e.handleFinalRead = handleFinalRead
 	for index := range transaction.Steps {
 		e.loop.callLimit.observeValue(transaction.Steps[index].ValueBytes)
@@ -91,7 +91,7 @@ func (e *execution) cancelLockCall() {
 }
 
 func (e *execution) startAttempt(age uint64) {
-	e.record.reset(&e.transaction, e.loop.clock.getUnixMicro(), e.handleFinalRead != nil)
+	e.record.reset(e.transaction, e.loop.clock.getUnixMicro(), e.handleFinalRead != nil)
 	options := client.TxnOptions{Label: e.transaction.ID, Class: cmp.Or(e.transaction.Class, "bench"), Priority: e.transaction.Priority, Age: age}
 	if e.transaction.Deadline > 0 {
 		options.DeadlineHint = e.loop.clock.origin.Add(e.transaction.Start + e.transaction.Deadline)
@@ -217,6 +217,7 @@ func (e *execution) startCommit() {
 	}
 	e.record.Finish, e.record.FinishTime = history.FinishCommit, e.loop.clock.getUnixMicro()
 	e.txn.Commit(e.encodeWrites())
+	e.releaseCopiedDocuments()
 }
 
 // startRollback ends the attempt. cause is nil unless a step was invalid.

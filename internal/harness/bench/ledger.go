@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/cpu"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -21,8 +22,10 @@ const maxLedgerRows = 32_000_000
 type ledger struct {
 	shards []ledgerShard
 	// initialValues, unless it is nil, has every balance other than 0 from before the run, and replaces what the first writers read.
-	initialValues       map[uint64]int64
-	maxRowCount         int64
+	initialValues map[uint64]int64
+	maxRowCount   int64
+
+	_                   cpu.CacheLinePad // Each new row changes rowCount.
 	rowCount            atomic.Int64
 	untrackedWriteCount atomic.Uint64
 }

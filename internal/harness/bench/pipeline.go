@@ -105,6 +105,7 @@ func (e *execution) startPipelinedCommit(calls []history.LockCall, steps []trace
 	e.sentStepCount = len(e.loop.steps)
 	txn, _ := e.txn.(PipelinedTxn) // Increments need it also without Options.Pipeline.
 	txn.CommitSteps(e.encodeWrites(), e.loop.steps, client.LockOption{})
+	e.releaseCopiedDocuments()
 }
 
 // applyAdds records the adds before the commit: those to the rows of the call in progress if isOfCall, and otherwise the rest.

@@ -86,7 +86,7 @@ func (r *recorder) addTransactions(executions []*execution) {
 	defer r.mutex.Unlock()
 	for _, finished := range executions {
 		r.addAttemptLocked(&finished.record)
-		r.addTransactionLocked(&finished.record, finished.attempts, &finished.transaction)
+		r.addTransactionLocked(&finished.record, finished.attempts, finished.transaction)
 	}
 }
 

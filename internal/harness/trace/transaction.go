@@ -4,7 +4,7 @@ package trace
 
 import (
 	"math"
-	"slices"
+	"sync"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -88,9 +88,17 @@ type Source interface {
 	Next() (*Transaction, error)
 }
 
+// recycledTransactions keeps a generator's heap small. A growing one costs a page fault for every few transactions.
+var recycledTransactions = sync.Pool{New: func() any { return new(Transaction) }}
+
 // Clone returns a copy that shares no steps with t.
 func (t *Transaction) Clone() *Transaction {
-	clone := *t
-	clone.Steps = slices.Clone(t.Steps)
-	return &clone
+	clone, _ := recycledTransactions.Get().(*Transaction)
+	steps := clone.Steps[:0]
+	*clone = *t
+	clone.Steps = append(steps, t.Steps...) //nolint:gocritic // steps is the earlier slice of clone.
+	return clone
 }
+
+// Recycle lets a later Clone use the memory of t and its steps. The caller must keep no reference to them.
+func (t *Transaction) Recycle() { recycledTransactions.Put(t) }
