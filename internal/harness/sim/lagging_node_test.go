@@ -49,14 +49,25 @@ func TestLaggingNodeIsAvoidedUntilItHasCaughtUp(t *testing.T) {
 	require.Empty(t, test.violations)
 }
 
+// crashBesideLaggingNode crashes node 2 when node 1 has been avoided for delay.
+func (l *lagTest) crashBesideLaggingNode(t *testing.T, delay time.Duration) {
+	l.nodes[0].resources.disk.device.bytesPerSecond = 32 << 20
+	l.requireAvoidanceForLag(t, l.nodes[0])
+	l.runFor(delay)
+	require.Empty(t, l.violations)
+	l.faults.crashNode(l.nodes[1])
+	l.runFor(6 * time.Second)
+}
+
 func TestCyclesAreTimelyIfANodeFailsBesideOneThatIsLeftBehind(t *testing.T) {
 	test := startFastLagTest(t)
-	test.nodes[0].resources.disk.device.bytesPerSecond = 32 << 20
-	test.requireAvoidanceForLag(t, test.nodes[0])
-	test.runFor(10 * time.Second)
+	test.crashBesideLaggingNode(t, 10*time.Second)
 	require.Empty(t, test.violations)
-	test.faults.crashNode(test.nodes[1])
-	test.runFor(6 * time.Second)
+}
+
+func TestCyclesAreTimelyIfANodeFailsBeforeALaggingOneIsReplaced(t *testing.T) {
+	test := startFastLagTest(t)
+	test.crashBesideLaggingNode(t, 2*time.Second)
 	knownissue.ExpectFailure(t, "A node fails while another is avoided and far behind", func(t require.TestingT) {
 		require.False(t, slices.ContainsFunc(test.violations, func(violation Violation) bool { return violation.Promise == verify.P3 }))
 	})
