@@ -30,6 +30,7 @@ func TestReaderReadsSnapshotsAndChangesNothing(t *testing.T) {
 	restore := clustertest.RunCommand(t, "restore", "--config", configPath, "--input-dir", backupDirectory)
 	require.Equal(t, 2, restore.ExitStatus)
 	require.Contains(t, restore.Stderr, "may only read snapshots")
+	require.NotContains(t, restore.Stderr, "may refuse clients")
 
 	writer := beginWriter(t, f.store, "written", "{0}row")
 	for range 100 { // more than a stream's admission credits

@@ -145,7 +145,8 @@ func loadRowFiles(ctx context.Context, store *client.Client, files *rowFiles) (T
 	err := store.Restore(ctx, uint64(totals.Checksum+totals.RequestRecordChecksum), func(addRow func(key, value []byte) error) error {
 		return runForEachFile(ctx, len(files.expected), func(ctx context.Context, index int) error { return files.readFile(ctx, index, addRow) })
 	})
-	if err != nil && !errors.Is(err, client.ErrClusterInUse) {
+	// The rows were checked, so an invalid argument is a refusal of the certificate, before the first step.
+	if err != nil && !errors.Is(err, client.ErrClusterInUse) && !errors.Is(err, client.ErrInvalidArgument) {
 		err = fmt.Errorf("%w; the cluster may refuse clients until this command is repeated with the same input", err)
 	}
 	return totals, err

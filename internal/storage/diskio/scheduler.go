@@ -98,6 +98,13 @@ func (s *Scheduler) SetLogLag(lag float64) {
 	s.policy.SetLogLag(lag)
 }
 
+// RecordCopy calls diskshare.Policy.RecordCopy.
+func (s *Scheduler) RecordCopy() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.policy.RecordCopy(time.Since(s.origin))
+}
+
 // GetPieceBytes returns the size for the next RunPiece of class, in whole blocks.
 func (s *Scheduler) GetPieceBytes(class diskshare.Class) int {
 	s.mutex.Lock()

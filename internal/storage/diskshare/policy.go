@@ -23,7 +23,7 @@ const (
 	// Maintenance is the periodic scrub and the preparation of log segments. Nothing waits for it, so it has no lag.
 	Maintenance
 	// FirstScrub is the scrub of the rows after a start, or one that is late. The repair of damage from the outage
-	// waits for it, so unlike Maintenance it keeps its turns when the disk is the bottleneck.
+	// waits for it, so unlike Maintenance it keeps its turns when the disk is the bottleneck, except beside a copy.
 	FirstScrub
 	// ClassCount is the number of classes.
 	ClassCount
@@ -45,6 +45,8 @@ const (
 	minWeight, maxWeight = 1.0 / 16, 16
 	// copyLag gives a weight of about 1/2: a shard with a replica missing must not wait for the end of an overload.
 	copyLag = 0.7
+	// copyPeriod is how long a copy counts as running after its last transfer.
+	copyPeriod = time.Second
 
 	// minCompactionRate is in bytes per second.
 	minCompactionRate       = 2 << 20
@@ -66,6 +68,7 @@ type Policy struct {
 	meter           saturationMeter
 	syncs           syncIntervalController
 	reads           readWindow
+	copyExpiryTime  time.Duration
 
 	// startTime and logBytes describe the piece in flight.
 	startTime time.Duration
@@ -128,6 +131,10 @@ func (p *Policy) RecordLogSync(byteCount int, duration, now time.Duration) {
 // RecordReads reports bytes that the row store has read, from the disk or from the page cache.
 func (p *Policy) RecordReads(byteCount int) { p.syncs.load += float64(byteCount) }
 
+// RecordCopy reports that a replica is being exported or imported. Its shard lacks
+// a replica until that ends, so on a saturated disk Maintenance and FirstScrub nearly stop.
+func (p *Policy) RecordCopy(now time.Duration) { p.copyExpiryTime = now + copyPeriod }
+
 // GetSyncInterval returns the least time between the starts of two log syncs. It is 0 unless the disk stalls repeatedly.
 func (p *Policy) GetSyncInterval() time.Duration { return max(p.syncs.interval, 0) }
 
@@ -147,8 +154,12 @@ func (p *Policy) FinishPiece(class Class, byteCount int, now time.Duration) {
 	delay := max(now-p.startTime-p.unloadedDelay, 0)
 	p.resizePieces(float64(byteCount), delay, totalWeight)
 	p.meter.addPiece(delay, now)
-	if class == Checkpoint {
+	switch class {
+	case Checkpoint:
 		p.checkpointBytes.addAmount(float64(byteCount), now)
+	case Copy:
+		p.RecordCopy(now)
+	default:
 	}
 
 	if class == Maintenance && p.IsBottleneck() {
@@ -157,6 +168,9 @@ func (p *Policy) FinishPiece(class Class, byteCount int, now time.Duration) {
 	}
 	// A writer computes between its pieces, so the order of waiting pieces alone would give all classes equal turns.
 	pause := min(time.Duration(float64(delay)*(largestWeight/p.computeWeight(class)-1)), activePeriod/2)
+	if class >= Maintenance && now < p.copyExpiryTime && p.IsBottleneck() {
+		pause = copyPeriod / 2
+	}
 	pacedTime := time.Duration(0)
 	if class == Compaction {
 		// The schedule may lag by targetDelay, so that the time to compute a piece does not lower the rate.

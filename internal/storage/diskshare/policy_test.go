@@ -114,6 +114,16 @@ func TestFirstScrubKeepsItsRateOnADiskWithSlowOperations(t *testing.T) {
 	require.InEpsilon(t, MinPieceBytes/(2*targetDelay).Seconds(), disk.classBytes[FirstScrub], 0.05)
 }
 
+func TestScrubYieldsToACopyOnlyWhileThatRuns(t *testing.T) {
+	disk := testDisk{bytesPerSecond: 10 << 20}
+	disk.runFor(10*time.Second, Copy, FirstScrub)
+	disk.runFor(10*time.Second, Copy, FirstScrub)
+	require.Positive(t, disk.classBytes[FirstScrub])
+	require.Less(t, disk.classBytes[FirstScrub], disk.classBytes[Copy]/100)
+	disk.runFor(10*time.Second, FirstScrub)
+	require.Greater(t, disk.classBytes[FirstScrub], disk.bytesPerSecond*8)
+}
+
 func TestCompactionRateFollowsLagAndCheckpoints(t *testing.T) {
 	disk := testDisk{bytesPerSecond: 1 << 30}
 	for _, test := range []struct{ lag, expectedFactor float64 }{{0, 1}, {0.5, 1}, {1, 64}} {

@@ -175,6 +175,11 @@ func (s *Store) appendBlocks(target *logFile, history uint64, entries storage.Lo
 		return errNoSpace
 	}
 	isNew := target.sizeBytes == 0
+	if isNew { // An operator may have deleted the directory to free space.
+		if err := s.createDirectory(); err != nil {
+			return err
+		}
+	}
 	file, err := s.fileSystem.OpenReadWrite(s.getPath(target.fileID), writeCategory)
 	if err != nil {
 		return err

@@ -83,8 +83,10 @@ func Open(options Options) (*Store, error) {
 
 func (s *Store) getPath(id fileID) string { return filepath.Join(s.options.Directory, id.formatName()) }
 
+func (s *Store) createDirectory() error { return s.fileSystem.MkdirAll(s.options.Directory, 0o700) }
+
 func (s *Store) findLogs() error {
-	if err := s.fileSystem.MkdirAll(s.options.Directory, 0o700); err != nil {
+	if err := s.createDirectory(); err != nil {
 		return err
 	}
 	names, err := s.fileSystem.List(s.options.Directory)

@@ -182,6 +182,15 @@ func TestDamageIsNeverReturned(t *testing.T) {
 	}
 }
 
+func TestDeletedDirectoryIsCreatedAgain(t *testing.T) {
+	l := openTestLog(t)
+	require.NoError(t, l.appendEntries(0, 5))
+	require.NoError(t, os.RemoveAll(l.directory))
+	require.Error(t, l.appendEntries(5, 10), "it continues a deleted file")
+	require.NoError(t, l.appendEntries(10, 15))
+	require.NoError(t, l.readEntries(10))
+}
+
 func TestLogsLeaveSpaceOnTheVolume(t *testing.T) {
 	l := openTestLog(t)
 	require.NoError(t, l.appendEntries(0, 70))

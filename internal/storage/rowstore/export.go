@@ -40,6 +40,7 @@ func (e *exporter) readChunk() (data []byte, isLast bool, err error) {
 	if e.isUnconverted {
 		return nil, false, errors.New("the encoding of the rows is unknown, because damage prevented their conversion")
 	}
+	e.replica.store.options.Scheduler.RecordCopy()
 	data, err = e.appendParts(slices.Grow(chunk.Begin(), e.computeCapacity()))
 	if err != nil || len(data) >= chunk.TargetBytes {
 		return chunk.AppendChecksum(data), false, err

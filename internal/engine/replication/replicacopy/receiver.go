@@ -32,6 +32,9 @@ type Target interface {
 	BeginInstall(metadata []byte) (finish func(isInstalled bool))
 }
 
+// Importer is the part of storage.Replica that a Receiver uses.
+type Importer interface{ OpenImport() storage.Import }
+
 // Progress describes the copy that a replica receives. It is zero if there is none.
 type Progress struct {
 	// Index is at or before the position of the copied rows.
@@ -43,7 +46,7 @@ type Progress struct {
 type Receiver struct {
 	scheduler *Scheduler
 	shard     model.ShardID
-	rows      storage.Replica
+	rows      Importer
 	target    Target
 	// current is counted in scheduler.incomingCount unless it is nil.
 	current *incoming
@@ -70,7 +73,7 @@ type incoming struct {
 }
 
 // MakeReceiver returns an idle Receiver, which must not be copied after its first use.
-func MakeReceiver(scheduler *Scheduler, shard model.ShardID, rows storage.Replica, target Target) Receiver {
+func MakeReceiver(scheduler *Scheduler, shard model.ShardID, rows Importer, target Target) Receiver {
 	return Receiver{scheduler: scheduler, shard: shard, rows: rows, target: target}
 }
 
