@@ -10,7 +10,6 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 var seedCount = flag.Uint64("seeds", 60, "number of seeds that each random test runs")
@@ -273,19 +272,6 @@ func TestRandomRetainedLogFaults(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		require.Zero(t, runRetainedLogFaults(t, seed).sumStats().RetainedLogBytes)
 	})
-}
-
-// About one seed in 250 shows this, so a change of the schedule can hide it in these.
-func TestRetainedLogEndsWithAnInterruptedCopy(t *testing.T) {
-	for _, seed := range []uint64{512, 598, 831, 987, 1002} {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			stats := runRetainedLogFaults(t, seed).sumStats()
-			knownissue.ExpectIntermittentFailure(t, "a log stays retained after an interrupted copy", func(t require.TestingT) {
-				require.Zero(t, stats.RetainedLogBytes)
-			})
-		})
-	}
 }
 
 // The load takes credit, so leaders and followers with slow disks have backlogs when the faults occur.

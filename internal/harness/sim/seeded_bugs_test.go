@@ -103,6 +103,7 @@ func TestSeededBugsAreDetected(t *testing.T) {
 		{seededbug.DroppedProbes, verify.P3, ModeHealthy},
 		{seededbug.AckBeforeSync, verify.P5, ModeFaults},
 		{seededbug.LostWrite, verify.P5, ModeHealthy},
+		{seededbug.SkipCopyChunk, verify.P5, ModeFaults},
 		{seededbug.TornSnapshot, verify.P5, ModeHealthy},
 		{seededbug.NoCommitHold, verify.P5, ModeHealthy},
 		{seededbug.HiddenEarlyWrite, verify.P5, ModeHealthy},

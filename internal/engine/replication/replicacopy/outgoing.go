@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/storage"
@@ -157,6 +158,8 @@ func (t *outgoing) handleChunk(data []byte, isLast bool, err error) {
 	case t.phase == phaseClosed:
 	case err != nil:
 		t.sender.finish(t, false)
+	case !isLast && seededbug.IsActive(seededbug.SkipCopyChunk):
+		t.export.ReadChunk(t.handleChunk)
 	default:
 		if len(t.unacknowledged) == 0 { // Otherwise the next piece would be repeated early.
 			t.idleTicks = 0
