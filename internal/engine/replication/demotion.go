@@ -24,7 +24,7 @@ func (r *reconfiguration) planDemotion(next *membership) (isChanged bool) {
 		holdsToken := r.peers.findTokenIssuer() == node || r.followers.selectNodes(remaining, func(f *follower) bool { return f.tokenIssuer == node }) != nil
 		if !holdsToken && r.followers.hasQuorum(remaining, func(f *follower) bool { return f.isCaughtUp && f.hasIntactCopy() }) {
 			r.env.stats.Demotions++
-			r.env.context.Logger.Debug("demoting a silent voter", "shard", r.log.state.shard, "voter", node)
+			r.env.context.Logger.Info("demoting a silent voter", "shard", r.log.state.shard, "voter", node)
 			next.Voters, next.Learners = remaining, slices.Concat([]model.NodeID{node}, next.Learners)
 			return true
 		}

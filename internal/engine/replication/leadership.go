@@ -50,7 +50,7 @@ func newLeadership(driver *raftDriver) *leadership {
 		env: env, log: log, applier: applier, followers: &l.followers, transfer: &l.transfer, reconfiguration: &l.reconfiguration,
 	}
 	l.rebuilder = rebuilder{
-		env: env, log: log, followers: &l.followers, reconfiguration: &l.reconfiguration, lastZoneCheckTick: env.tickCount,
+		env: env, log: log, followers: &l.followers, reconfiguration: &l.reconfiguration, displacements: &peers.displacements, lastZoneCheckTick: env.tickCount,
 	}
 	l.holds = holdPlanner{leader: l}
 	return l
@@ -74,6 +74,7 @@ func (l *leadership) isEveryCopyLost() bool {
 
 func (l *leadership) runTick() {
 	l.peers.absentVoters, l.peers.silences = l.followers.listAbsentVoters(), l.followers.appendSilences(l.peers.silences[:0])
+	l.peers.displacements.runTick(l.log.membership.Desired)
 	l.streams.runTick()
 	l.raft.SendHeartbeats()
 	l.transfer.runTick()

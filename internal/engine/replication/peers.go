@@ -41,8 +41,9 @@ type peerSet struct {
 	// unheardVoters have not answered this incarnation, in a group that may skip them. The slice is immutable.
 	unheardVoters []model.NodeID
 	// absentVoters is followerSet.listAbsentVoters, and immutable. Heartbeats carry it to the followers.
-	absentVoters []model.NodeID
-	silences     []silence
+	absentVoters  []model.NodeID
+	silences      []silence
+	displacements displacementList
 	// urgentIndex is that of the last entry of the last expedited append, or 0. It affects only latency.
 	urgentIndex uint64
 	// isClosed drops the acknowledgments that still wait for a sync, because their entries are destroyed.
@@ -153,7 +154,7 @@ func (p *peerSet) sendToAll(nodes []model.NodeID, message *raftpb.Message) {
 func (p *peerSet) sendHeartbeat(message *raftpb.Message, log *replicaLog) {
 	setSendTime(message, p.env.context.Now())
 	p.env.outbound.Heartbeat = heartbeatFields{
-		ReplicatedIndex: log.replicatedIndex, Holds: log.holds, AbsentVoters: p.absentVoters, Silences: p.silences,
+		ReplicatedIndex: log.replicatedIndex, Holds: log.holds, AbsentVoters: p.absentVoters, Silences: p.silences, Displacements: p.displacements,
 		Lag: p.env.credits.getBudget(p.env.links, model.NodeID(message.To)).GetLag(),
 	}
 	p.sendRaftMessage(message)

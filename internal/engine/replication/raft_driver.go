@@ -117,6 +117,7 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 		d.election.recordLeaderContact(message.Term)
 		if message.Term >= d.log.getTerm() {
 			d.log.replicatedIndex, d.log.holds = heartbeat.ReplicatedIndex, heartbeat.Holds
+			d.peers.displacements = append(d.peers.displacements[:0], heartbeat.Displacements...)
 		}
 		d.peers.absentVoters, d.peers.silences = heartbeat.AbsentVoters, append(d.peers.silences[:0], heartbeat.Silences...)
 		d.env.reportedLags.add(model.NodeID(message.From), heartbeat.Lag)

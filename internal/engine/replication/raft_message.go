@@ -36,6 +36,7 @@ type heartbeatFields struct {
 	Holds           []memberHold
 	AbsentVoters    []model.NodeID // see peerSet.absentVoters
 	Silences        []silence
+	Displacements   []displacement
 	// Lag is credit.LagBudget.GetLag for the node of the follower.
 	Lag time.Duration
 	// The remaining fields describe the follower.
@@ -52,6 +53,7 @@ func (f *heartbeatFields) Code(c *codec.Codec) {
 	codec.Slice(c, &f.Holds, codec.Struct[memberHold])
 	codec.Slice(c, &f.AbsentVoters, codec.Int[model.NodeID])
 	codec.ReusedSlice(c, &f.Silences, codec.Struct)
+	codec.ReusedSlice(c, &f.Displacements, codec.Struct)
 	codec.Int(c, &f.Lag)
 	codec.Bool(c, &f.AcceptsLeadership)
 	codec.Bool(c, &f.IsOccupied)

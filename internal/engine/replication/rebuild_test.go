@@ -214,7 +214,7 @@ func TestSearchAsksFewOfAThousandNodes(t *testing.T) {
 	}
 	host := c.getNode(1).host
 	sentCount := host.GetStats().MessagesSent
-	newTargetSearch(&host.env, &host.findReplica(0).log.membership, 3, reasonSilent).sendQueries(0)
+	newTargetSearch(&host.env, &host.findReplica(0).log.membership, 3, reasonSilent, 0).sendQueries(0)
 	require.EqualValues(t, 12, host.GetStats().MessagesSent-sentCount)
 }
 

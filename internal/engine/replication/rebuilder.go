@@ -26,6 +26,7 @@ type rebuilder struct {
 	log             *replicaLog
 	followers       *followerSet
 	reconfiguration *reconfiguration
+	displacements   *displacementList
 
 	search            *targetSearch // nil unless a search is in progress
 	nextSearchTick    int
@@ -53,15 +54,18 @@ func (r *rebuilder) startSearch() (isStarted bool) {
 		return false
 	}
 	if silentNodes := r.followers.selectNodes(members.Desired, r.isSilent); silentNodes != nil {
-		r.search = newTargetSearch(env, members, silentNodes[0], reasonSilent)
+		r.search = newTargetSearch(env, members, silentNodes[0], reasonSilent, 0)
 		r.nextSearchTick = env.tickCount + r.getDelayTicks()/searchesPerRebuildDelay
 	} else if stuckNodes := r.followers.selectNodes(members.Desired, isStuck); stuckNodes != nil {
-		r.search = newTargetSearch(env, members, stuckNodes[0], reasonLagging)
+		r.search = newTargetSearch(env, members, stuckNodes[0], reasonLagging, 0)
 		r.nextSearchTick = env.tickCount + lagWindowTicks
+	} else if due := r.displacements.findDue(); due != nil {
+		r.search = newTargetSearch(env, members, due.Substitute, reasonReturn, due.Node)
+		due.RemainingTicks = r.getDelayTicks() / searchesPerRebuildDelay
 	} else if env.tickCount >= r.lastZoneCheckTick+r.getDelayTicks() {
 		r.lastZoneCheckTick = env.tickCount
 		if node := findZoneDuplicate(env.cluster.BuildZoneMap(), members.Desired); node != 0 {
-			r.search = newTargetSearch(env, members, node, reasonSharedZone)
+			r.search = newTargetSearch(env, members, node, reasonSharedZone, 0)
 		}
 	}
 	r.advanceSearch()
@@ -97,6 +101,7 @@ func (r *rebuilder) advanceSearch() {
 			r.env.context.Logger.Info("rebuilding a replica on another node",
 				"shard", r.log.state.shard, "source", search.source, "target", target, "reason", search.reason)
 			r.reconfiguration.requested = addNode(removeNode(members.Desired, search.source), target)
+			r.displacements.recordMove(search.source, target, search.reason, r.getDelayTicks())
 		}
 	}
 }

@@ -21,6 +21,7 @@ type rebuildReason string
 const (
 	reasonSilent     rebuildReason = "silent"
 	reasonLagging    rebuildReason = "lagging"
+	reasonReturn     rebuildReason = "return to a recovered node"
 	reasonSharedZone rebuildReason = "shared zone"
 )
 
@@ -36,8 +37,8 @@ type targetSearch struct {
 	replicaCounts       map[model.NodeID]int // from the offers
 }
 
-// newTargetSearch returns nil if no listed node can replace source.
-func newTargetSearch(env *environment, members *membership, source model.NodeID, reason rebuildReason) *targetSearch {
+// newTargetSearch returns nil if no listed node can replace source. onlyTarget, unless it is 0, excludes all others.
+func newTargetSearch(env *environment, members *membership, source model.NodeID, reason rebuildReason, onlyTarget model.NodeID) *targetSearch {
 	s := &targetSearch{
 		env: env, source: source, reason: reason, membershipPosition: members.Position,
 		expiryTick: env.tickCount + env.electionTicks, replicaCounts: map[model.NodeID]int{},
@@ -47,7 +48,7 @@ func newTargetSearch(env *environment, members *membership, source model.NodeID,
 	missingCount := zones.CountMissingZones(remaining, len(members.Desired))
 	for _, index := range env.context.Random.Perm(len(nodes)) {
 		switch node := &nodes[index]; {
-		case node.IsDrained || node.ID == env.self || slices.Contains(members.Desired, node.ID):
+		case node.IsDrained || node.ID == env.self || slices.Contains(members.Desired, node.ID) || onlyTarget != 0 && node.ID != onlyTarget:
 		case zones.CountMissingZones(addNode(remaining, node.ID), len(members.Desired)) <= max(missingCount-1, 0):
 			s.preferred = append(s.preferred, node.ID)
 		case reason == reasonSilent:
@@ -65,7 +66,7 @@ func newTargetSearch(env *environment, members *membership, source model.NodeID,
 // sendQueries also asks the nodes that have answered, because other shards' rebuilds change their counts.
 func (s *targetSearch) sendQueries(shard model.ShardID) {
 	for _, node := range slices.Concat(s.preferred, s.fallback) {
-		s.env.sendMessage(node, shard, &targetQuery{RequiresHealth: s.reason == reasonLagging})
+		s.env.sendMessage(node, shard, &targetQuery{RequiresHealth: s.reason == reasonLagging || s.reason == reasonReturn})
 	}
 }
 

@@ -73,6 +73,25 @@ func TestCyclesAreTimelyIfANodeFailsBeforeALaggingOneIsReplaced(t *testing.T) {
 	})
 }
 
+func TestFiveReplicasNeedNoReplacementOfALaggingNode(t *testing.T) {
+	test := startFastLagTest(t, "--five-replicas")
+	test.crashBesideLaggingNode(t, 4*time.Second)
+	require.Empty(t, test.violations)
+}
+
+func TestLaggingNodeGetsItsReplicasBackOnceItIsHealthy(t *testing.T) {
+	test := startFastLagTest(t)
+	test.cluster.Timers.Rebuild = 3 * time.Second
+	slow := test.nodes[0]
+	countReplicas := func() uint64 { return slow.loops[0].engine.Replication().GetStats().Replicas }
+	initialCount := countReplicas()
+	slow.resources.disk.device.bytesPerSecond = 32 << 20
+	require.True(t, test.pollUntil(12*time.Second, func() bool { return countReplicas() < initialCount/2 }))
+	slow.resources.disk.device.bytesPerSecond = test.diskBytesPerSecond
+	require.True(t, test.pollUntil(20*time.Second, func() bool { return countReplicas() == initialCount }))
+	require.Empty(t, test.violations)
+}
+
 func TestSaturatedLinkIsAvoided(t *testing.T) {
 	test := startFastLagTest(t)
 	setLinkBandwidth(test.nodes[0], 250)

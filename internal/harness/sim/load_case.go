@@ -44,6 +44,7 @@ type LoadCase struct {
 	BystanderRate  int
 
 	NodeCount, ShardCount, LoopCount      int
+	HasFiveReplicas                       bool
 	NetworkMicroseconds, SyncMicroseconds int
 	// DiskKiBPerSecond and LinkKiBPerSecond, unless 0, replace the rate that TargetRate gives.
 	DiskKiBPerSecond, LinkKiBPerSecond int
@@ -115,6 +116,7 @@ func (c *LoadCase) DefineFlags(flags FlagSet) {
 	flags.StringVar((*string)(&c.Limit), "limit", string(c.Limit), "limiting `RESOURCE`: disks, shard (one shard's disks), link, cpu or row")
 	flags.BoolVar(&c.IsRead, "reads", c.IsRead, "read the flood's rows instead of writing them")
 	flags.BoolVar(&c.IgnoresCredits, "no-credits", c.IgnoresCredits, "use clients without admission credits, like plain gRPC stubs")
+	flags.BoolVar(&c.HasFiveReplicas, "five-replicas", c.HasFiveReplicas, "give each shard five replicas, with resources that are sized for three")
 	for _, p := range c.listParameters() {
 		flags.IntVar(p.value, p.name, *p.value, p.usage)
 	}
@@ -147,6 +149,9 @@ func (c *LoadCase) String() string {
 	}
 	if c.IgnoresCredits {
 		text += " --no-credits"
+	}
+	if c.HasFiveReplicas {
+		text += " --five-replicas"
 	}
 	return text + formatParameters(c.listParameters())
 }

@@ -98,6 +98,9 @@ func (c *LoadCase) newWorld(options Options) *world {
 	p.networkLatency = time.Duration(c.NetworkMicroseconds) * time.Microsecond
 	p.diskLatency = time.Duration(c.SyncMicroseconds) * time.Microsecond
 	p.recordsPerSegment = 1 << 20
+	if c.HasFiveReplicas {
+		p.replicaCount = config.MaxReplicationFactor
+	}
 	w := newWorld(p, newRandomSource(uint64(c.Seed)), options)
 	limits := &resourcePlan{
 		costPerKiB: serverCostPerKiB * slowdown / 100, rows: newLoadedRows(c.RowBytes, !c.IsRead || !c.isDiskLimit()),
