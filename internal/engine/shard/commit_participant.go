@@ -182,6 +182,9 @@ func (p *commitParticipant) startPrepare(txn *transaction, request *wire.CommitR
 		Owner:   txn.State.owner,
 	}
 	p.proposer.propose(stored.Prepare, txn.ID, &p.env.buffers.proposed.prepare)
+	if txn.State.dependency > 0 || txn.State.predecessors != nil { // In a chain of waits, the delays of all prepares would add up.
+		p.proposer.endCommitDelay()
+	}
 	clear(p.env.buffers.proposed.prepare.Grants)
 }
 

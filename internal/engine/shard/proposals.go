@@ -61,6 +61,9 @@ func (p *proposer) propose(kind stored.Kind, txn model.TxnID, body codec.Value) 
 	p.proposeLazily(kind, txn, body)
 }
 
+// endCommitDelay puts the buffered commits and prepares into this iteration's entry.
+func (p *proposer) endCommitDelay() { p.isAwaited = true }
+
 // proposeLazily buffers a command for the next entry, which comes within maxLazyProposalDelay.
 func (p *proposer) proposeLazily(kind stored.Kind, txn model.TxnID, body codec.Value) {
 	if len(p.batch) == 0 {
