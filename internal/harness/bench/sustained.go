@@ -17,6 +17,8 @@ const (
 	slowLatencyLimit = 15 * time.Second
 	// maxBacklogGrowthSeconds of a stream's arrivals allow for the noise of its backlog.
 	maxBacklogGrowthSeconds = 0.1
+	// baselineDivisor lets the waits of a long run reach their steady length, which may be up to slowLatencyLimit.
+	baselineDivisor = 10
 )
 
 // Sustained tells whether the cluster kept up with an open-loop load.
@@ -87,7 +89,7 @@ func isExempt(second int, faultTimes []time.Duration) bool {
 	})
 }
 
-// checkBacklog returns an empty string unless the median backlog of the last window of scheduledSeconds exceeds the peak of the first.
+// checkBacklog returns an empty string unless the median backlog of the last window of scheduledSeconds exceeds the peak of the first window, or of the first tenth of a longer run.
 // The backlog is the transactions that were due and had not ended, wherever they waited.
 func (t *streamTimeline) checkBacklog(scheduledSeconds int, faultTimes []time.Duration) string {
 	var backlogs []uint64
@@ -101,7 +103,7 @@ func (t *streamTimeline) checkBacklog(scheduledSeconds int, faultTimes []time.Du
 	if len(backlogs) <= windowSeconds {
 		return ""
 	}
-	first, last := slices.Max(backlogs[:windowSeconds]), findMedian(backlogs[len(backlogs)-windowSeconds:])
+	first, last := slices.Max(backlogs[:max(windowSeconds, len(backlogs)/baselineDivisor)]), findMedian(backlogs[len(backlogs)-windowSeconds:])
 	if float64(last) <= float64(first)+max(maxBacklogGrowthSeconds*float64(arrivalCount)/float64(scheduledSeconds), 1) {
 		return ""
 	}
