@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 // newFiveReplicaCluster has leader 1 for shard 0.
@@ -94,6 +95,23 @@ func TestSkippedLeaderCountsNoLostAcknowledgment(t *testing.T) {
 	c.runFor(3 * time.Second)
 	clear(c.cutLinks)
 	c.requireConvergence()
+}
+
+// Node 2 commits nothing as the leader: it can send no snapshot, and node 3 is dead.
+func TestLeaderWithoutRowsHandsOverBeforeItHasCommitted(t *testing.T) {
+	c := newFiveReplicaCluster(t, 1, 5, 1)
+	c.runFor(time.Minute)
+	c.laneDelays[wire.LaneBulk] = time.Hour
+	c.restartAfter(damageCheckpoint, 2)
+	c.restartAfter(wipeMachine, 4, 5)
+	c.runFor(time.Second)
+	intact := c.getNode(1)
+	c.getNode(3).crash()
+	c.isLoadStopped = true
+	c.runFor(time.Second)
+	intact.runInput(func() { intact.getFirstReplica().driver.leadership.transfer.start(2) })
+	c.waitUntil(time.Second, func() bool { return c.getNode(2).getFirstStatus().Role == RoleLeader })
+	c.waitUntil(2*time.Second, func() bool { return intact.getFirstStatus().Role == RoleLeader })
 }
 
 func TestShardsChangeFromThreeToFiveReplicasAndBack(t *testing.T) {
