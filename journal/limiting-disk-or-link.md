@@ -29,6 +29,24 @@ the rate stayed at 270-340, and the longest cycle rose from 0.1 to 1.1 s. The co
 ## The price
 
 The lag of an avoided node has no bound. In the simulator, a second node crashed after one had been left behind for 8 s. The longest cycle took **8.8 s, which violates P3,** and a lock holder ended as `UNAVAILABLE`.
-Before, that node would have halved the cluster's rate, and kept both promises. Slower nodes already had this limit. It is a known issue; replacing the replicas of a node that stays behind would bound it in time.
+Before, that node would have halved the cluster's rate, and kept both promises. Slower nodes already had this limit. 
+## Bounding the time behind
+
+| Answer to a node that stays behind | After a second failure |
+|---|---|
+| Slow its shards down | Keeps P3 at all times. But two of twelve real machines had 50% steal time for minutes, and the whole cluster would run at their pace. |
+| Demote it | Worse: the shard then waits for the dead voter, not just for the lag. |
+| Rebuild its replicas on healthy nodes (the default) | Keeps P3 once a replica has been replaced. |
+| Five replicas | Keeps P3 at all times, because three current ones remain. |
+
+Rebuilds no longer starve as in the first attempt, because the avoided node does not limit the cluster. The same simulation, with 20 small shards:
+
+| Second crash, seconds after the avoidance | 0 | 1 | 2 | 3 | 4 | 6 | 10 |
+|---|---|---|---|---|---|---|---|
+| Replicas left on the slow node | 12 | 12 | 12 | 9 | 1 | 1 | 1 |
+| Longest cycle | 1.7 s | 3.6 s | 4.8 s | 3.6 s | 0.08 s | 0.04 s | 0.03 s |
+
+So the known issue remains for the first 4 s, plus the time to copy the shards, and in a cluster or zone without a spare node.
+A first version also emptied a node whose disk was frozen for a few seconds; a follower must now make some progress. Replicas return after `timers.rebuild`, or every slow period would shrink the cluster for good.
 
 **Tests.** `lagging_node_test.go` in the simulator, whose probes do not queue behind a full link. So only a unit test and the script cover the last signal.

@@ -97,4 +97,4 @@ Catch-up with large shards or long round trips may be slower now, and was not ti
 
 Take a survivor A, a restarted B and a silent C. In one run, C died first, and B crashed with its disk intact. In another, A was cut off, B and C elected a leader and committed, C died, and B returned with a copy from before the cut.
 A and B hold the same state and receive the same messages in both, and only the second has one bad disk, which P5 allows. Serving in the first therefore loses commits in the second.
-Only a restart within one election timeout of B's last message to A would exclude the second run. `TestCrashBesideADeadReplicaLeavesTheShardServing` is the expected failure.
+Only a restart within one election timeout of B's last message to A would exclude the second run. A [demotion](demotion.md) excludes it too, from 10 s after the death on. `TestCrashBeforeADemotionLeavesTheShardServing` is the expected failure.
