@@ -59,6 +59,7 @@ func TestRestartBesideTwoDeadReplicasOfFiveNeedsOneDemotion(t *testing.T) {
 	c.getNode(5).crash()
 	c.runFor(3 * demotionTimeout)
 	require.Len(t, c.getLeaderStatus().Voters, 4)
+	require.EqualError(t, CheckStop(c.getNode(2).host.GetReplicaStatuses()), "stopping this node stops 1 shards (first: shard 0)")
 	for id := range model.NodeID(3) {
 		c.restartAfter(wipeMachine, id+1)
 		c.waitUntil(3*time.Second, c.hasRecovered)

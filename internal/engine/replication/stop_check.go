@@ -36,7 +36,11 @@ func CheckStop(replicas []ReplicaStatus) error {
 	var absentVoters []model.NodeID
 	for index := range replicas {
 		if replica := &replicas[index]; replica.IsCritical {
-			shards, absentVoters = append(shards, replica.Shard), append(absentVoters, replica.AbsentVoters...)
+			shards = append(shards, replica.Shard)
+			// After a demotion from five voters, a restarted one skips the one that is absent.
+			if len(replica.Voters) != rejoin.MinSkippingVoterCount || len(replica.Desired) <= len(replica.Voters) || len(replica.AbsentVoters) > 1 {
+				absentVoters = append(absentVoters, replica.AbsentVoters...)
+			}
 		}
 	}
 	if shards == nil {

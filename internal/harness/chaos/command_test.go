@@ -33,6 +33,10 @@ func TestPromisesHoldUnderZoneLoss(t *testing.T) {
 	checkEachFault(t, []Kind{KillZone, PartitionZone}, "--nodes 6 --zones a,a,b,b,c,c")
 }
 
+func TestPromisesHoldUnderDoubleFaultsWithFiveReplicas(t *testing.T) {
+	checkEachFault(t, DoubleKinds, "--nodes 5 --replicas 5")
+}
+
 func TestPromisesHoldUnderAStop(t *testing.T) { checkEachFault(t, []Kind{Stop}, "--pipeline") }
 
 func TestPromisesHoldUnderABlackHole(t *testing.T) {

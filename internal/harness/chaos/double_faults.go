@@ -45,7 +45,7 @@ func (i *injector) injectRestartBesideDead(ctx context.Context, fault plannedFau
 func (i *injector) injectEmptyDisks(ctx context.Context, fault plannedFault) error {
 	var group errgroup.Group
 	for index := range fault.nodes {
-		single := plannedFault{kind: EmptyDisk, nodes: fault.nodes[index : index+1], duration: fault.duration, random: forkRandom(fault.random)}
+		single := plannedFault{kind: fault.kind, nodes: fault.nodes[index : index+1], duration: fault.duration, random: forkRandom(fault.random)}
 		group.Go(func() error { return i.injectDiskFault(ctx, single) })
 	}
 	return group.Wait()

@@ -68,11 +68,17 @@ func (v *View) getDesiredAssignment() Assignment {
 }
 
 func (o *Operator) printPlan(view *View, planned Assignment) {
-	copyCount := 0
+	copyCount, reducedCount := 0, 0
 	for shard, replicas := range planned {
 		copyCount += len(subtractNodes(replicas, view.shards[shard].Voters))
+		if len(replicas) < len(view.shards[shard].Desired) {
+			reducedCount++
+		}
 	}
 	o.printProgress("plan: copy %d replicas", copyCount)
+	if reducedCount > 0 {
+		o.printProgress("plan: reduce %d shards to %d replicas", reducedCount, o.cluster.GetReplicaCount())
+	}
 }
 
 // advanceMoves requests the moves of the first unfinished shards. It returns nil once all are finished.
