@@ -17,6 +17,7 @@ Any three reports lose commits. The skipped voter may lead or campaign, hold a r
 Relays pass only first-hand knowledge. With gossip, three witnesses that restart in turn could all forget the restart. Instead a witness that restarts either hears from the restarted replica, or skips it, and then has its responses discarded.
 
 `spec/membership.pml` loses a commit or elects two leaders without relays, if a restart drops them, if a candidate keeps an old vote, if an unrecovered witness counts, or if a voter is skipped just after three have become four.
+Five voters with two empty disks pass in 154 million states, with hash compaction (`-DHC4`, 6 GB, 35 minutes). The same search finds the dropped relays.
 
 **Four voters.** After a demotion, two recovered witnesses of three suffice. Without that, five replicas would be worse than three after the loss of a zone, where three survive a further crash.
 But four voters that were three can still have a quorum of two. Joint quorums for that promotion can deadlock: the learner may hold the best log, and cannot campaign. So replicas remember in memory how the four came about, and skip nobody if they do not know.
@@ -38,9 +39,8 @@ Five nodes and the generator on 10 cores with one disk, 400 shards and 1 KB rows
 | Transfers, p50 | 7.8-9.2 ms | 11.0-14.1 ms |
 | Transfers, p99 | 29-38 ms | 40-66 ms |
 | Disk bytes per commit | 12.0-12.1 KB | 17.8-17.9 KB |
-MAXROWS
 
-At a fixed rate the CPU time understates the cost, because busier nodes batch more. The closed loop shows it.
+At a fixed rate the CPU time understates the cost, because busier nodes batch more.
 
 ## Evidence
 

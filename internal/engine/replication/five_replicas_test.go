@@ -74,6 +74,21 @@ func TestRestartBesideTwoDeadReplicasOfFiveNeedsOneDemotion(t *testing.T) {
 
 // Leader 1 holds an acknowledgment that node 2 then loses. Node 2 rejoins without node 1, which reaches only node 3 afterwards.
 func TestSkippedLeaderCountsNoLostAcknowledgment(t *testing.T) {
+	runRestartBesideCutOffLeader(t, func(c *testCluster) {
+		c.isolateNode(3)
+		c.connectNodes(1, 3)
+	})
+}
+
+// Node 3 forgets its relay, and learns of it again from node 2.
+func TestRestartedWitnessStillRelays(t *testing.T) {
+	runRestartBesideCutOffLeader(t, func(c *testCluster) {
+		c.connectNodes(1, 3)
+		c.restartAfter(keepDisk, 3)
+	})
+}
+
+func runRestartBesideCutOffLeader(t *testing.T, connectNode3 func(*testCluster)) {
 	c := newFiveReplicaCluster(t, 1, 5, 1)
 	c.isLoadStopped = true
 	c.runFor(time.Second)
@@ -86,8 +101,7 @@ func TestSkippedLeaderCountsNoLostAcknowledgment(t *testing.T) {
 	c.isolateNode(1)
 	restarted.restartWithDisk(oldDisk)
 	c.waitUntil(350*time.Millisecond, func() bool { return restarted.getFirstReplica().phase == replicaRunning })
-	c.isolateNode(3)
-	c.connectNodes(1, 3)
+	connectNode3(c)
 	c.resetLink(leader, c.getNode(3))
 	c.waitUntil(200*time.Millisecond, func() bool { return c.getNode(3).getFirstStatus().LastIndex > commitIndex })
 	c.runFor(20 * time.Millisecond)
