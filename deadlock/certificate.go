@@ -2,6 +2,7 @@ package deadlock
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/codec"
@@ -47,8 +48,10 @@ type Certificate struct {
 
 // CertificateEdge is one member of a cycle, its wait, and the conflicting grant of the next member.
 type CertificateEdge struct {
-	Waiter   WaitID
-	Label    string
+	Waiter WaitID
+	Label  string
+	// Class names the kind of the waiter, or is empty.
+	Class    string
 	Priority uint8
 	Age      Timestamp // begin of the first attempt; larger is younger
 
@@ -74,6 +77,12 @@ func (t *Certificate) Code(c *codec.Codec) {
 	codec.Fixed64(c, &t.WallTime)
 	codec.Int(c, &t.PinnedFor)
 	codec.Slice(c, &t.Edges, codec.Struct)
+	// The first release wrote no classes. A certificate therefore ends any encoding that embeds it.
+	if c.IsDecoding() && !c.IsAtEnd() || slices.ContainsFunc(t.Edges, func(edge CertificateEdge) bool { return edge.Class != "" }) {
+		for index := range t.Edges {
+			codec.String(c, &t.Edges[index].Class)
+		}
+	}
 }
 
 // Code embeds the value in edgechase's own binary formats. Other hosts do not need it.

@@ -31,5 +31,6 @@ func (p *pinner) completeEdge(edge *CertificateEdge, request *pinRequest) {
 
 func codePinnedEdge(c *codec.Codec, edge *CertificateEdge) {
 	edge.Code(c)
+	codec.String(c, &edge.Class)
 	codec.String(c, &edge.Records)
 }

@@ -46,7 +46,7 @@ run_group() {
 		{ read -r _ certificate _ && read -r _ victim label _; } <"$RUN_DIRECTORY/output"
 		run_window show-certificate deadlocks show "$certificate"
 		run_window show-victim deadlocks show "$victim"
-		run_window show-label deadlocks show --label "$label"
+		run_window show-label deadlocks show --label "\"$label\""
 		;;
 	*) run_window "$1" ;;
 	esac

@@ -31,10 +31,13 @@ func IsRequestRecordKey[Key string | []byte](key Key) bool {
 	return isRecord
 }
 
+// RequestRecordDescription stands for RequestRecordPrefix in text for a person.
+const RequestRecordDescription = "(request)"
+
 // DescribeKey returns key for a person: unchanged, unless it is that of a request record.
 func DescribeKey(key string) string {
 	if idempotencyKey, isRecord := ParseRequestRecordKey(key); isRecord {
-		return "(request) " + idempotencyKey
+		return RequestRecordDescription + idempotencyKey
 	}
 	return key
 }

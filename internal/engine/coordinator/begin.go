@@ -52,6 +52,7 @@ func (s *Session) beginTxn(input *Input, call *pb.Call) {
 		requests: lockRequests{acceptsProvisional: call.GetAcceptsProvisional() || seededbug.IsActive(seededbug.ProvisionalForAll)},
 	}
 	txn.profile.setPreviousIDs(previousIDs)
+	txn.profile.setClass(call.GetClass(), limiter.GetClassName())
 	txn.backlogShare.selectInput(input)
 	txn.ticket.Open(txn, limiter, request)
 	s.txns.Set(txn.client.handle, txn)

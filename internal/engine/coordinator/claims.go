@@ -43,6 +43,7 @@ func (d *claimDriver) needsClaim(txn *transaction, held *participant) bool {
 // sendClaim completes claim and sends it. The route of shard must be ready.
 func (d *claimDriver) sendClaim(txn *transaction, shard model.ShardID, claim *wire.Claim) {
 	claim.Txn, claim.Owner, claim.Label, claim.Epoch = txn.id, txn.owner, txn.profile.label, d.routes.GetEpoch(shard)
+	claim.ClassName = txn.profile.class
 	if held := txn.held.findParticipant(shard); held != nil {
 		claim.Token = held.token
 		if !txn.held.grants.hasOverflowed { // No shard restores locks of epoch 0.

@@ -28,6 +28,7 @@ type TxnDescription struct {
 	ID          model.TxnID `json:"txn_id"`
 	State       TxnState    `json:"state"`
 	Label       string      `json:"label"`
+	Class       string      `json:"class"`
 	Priority    uint8       `json:"priority"`
 	OpenSeconds float64     `json:"open_seconds"`
 	// StateSeconds is the duration of the pending call or of the idle period.
@@ -48,7 +49,7 @@ func (c *Coordinator) DescribeTxn(id model.TxnID) TxnDescription {
 		return TxnDescription{ID: id, State: StateEnded}
 	}
 	description := TxnDescription{
-		ID: id, State: StateIdle, Label: txn.profile.label, Priority: txn.profile.priority, Begin: txn.profile.begin,
+		ID: id, State: StateIdle, Label: txn.profile.label, Class: txn.profile.class, Priority: txn.profile.priority, Begin: txn.profile.begin,
 		OpenSeconds:  time.Duration(c.Context.NextTimestamp() - txn.profile.begin).Seconds(),
 		StateSeconds: (c.Context.Now() - txn.limits.periodStart).Seconds(),
 		Node:         c.Context.Node, ResumeCount: uint32(txn.owner.Generation),

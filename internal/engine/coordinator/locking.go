@@ -187,13 +187,13 @@ func (d *lockDriver) makeRequest(txn *transaction, keys []callKey, epoch uint64)
 		Class: txn.ticket.GetClass(), IsAdmitted: txn.requests.nextNumber > 1,
 		Mode: keys[0].mode, Priority: txn.profile.priority, Age: txn.profile.age, Floor: txn.detection.Floor, Hint: txn.detection.Hint,
 		Label: append(request.Label[:0], txn.profile.label...), HeldShards: request.HeldShards[:0], Keys: request.Keys[:0], Modes: request.Modes[:0],
-		Changes: request.Changes[:0],
+		Changes: request.Changes[:0], ClassName: request.ClassName[:0],
 	}
 	request.AcceptsProvisional = txn.requests.acceptsProvisional || txn.pipeline.isPending() // A pipelined call validates before it replies.
 	if held := txn.held.findParticipant(keys[0].shard); held != nil {
 		request.Token = held.token
 	} else {
-		request.PreviousTxns = txn.profile.previousIDs
+		request.PreviousTxns, request.ClassName = txn.profile.previousIDs, append(request.ClassName, txn.profile.class...)
 	}
 	hasChanges := keys[0].mayDowngrade || slices.ContainsFunc(keys, func(key callKey) bool { return key.mode == model.Increment })
 	for index, key := range keys {

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -11,11 +10,9 @@ import (
 // MaxListedTxns is the largest TxnQuery.Limit. It bounds the time that ListTxns occupies the event loop.
 const MaxListedTxns = 1000
 
-// TxnQuery selects the Limit oldest open transactions whose label contains Label.
+// TxnQuery selects the Limit oldest open transactions whose label TextSearch matches.
 type TxnQuery struct {
-	Label string `json:"label"`
-	Limit int    `json:"limit"`
-	// TextSearch must also match the label.
+	Limit int `json:"limit"`
 	model.TextSearch
 	// IsIdleOnly selects those that have been idle for the longest instead.
 	IsIdleOnly bool `json:"idle_only"`
@@ -35,7 +32,7 @@ func (c *Coordinator) ListTxns(query TxnQuery) (descriptions []TxnDescription) {
 		if len(selected) == limit && compareTxns(txn, selected[limit-1]) >= 0 {
 			continue
 		}
-		if (txn.lifecycle.isIdle() || !query.IsIdleOnly) && strings.Contains(txn.profile.label, query.Label) && query.MatchesText(txn.profile.label) {
+		if (txn.lifecycle.isIdle() || !query.IsIdleOnly) && query.MatchesText(txn.profile.label) {
 			index, _ := slices.BinarySearchFunc(selected, txn, compareTxns)
 			selected = slices.Insert(selected[:min(len(selected), limit-1)], index, txn)
 		}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"strings"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -10,6 +11,8 @@ import (
 // txnProfile describes a transaction to shards, which use it to order waits and to choose and report victims.
 type txnProfile struct {
 	label string
+	// class is pb.Call.Class. Admission may merge it with others.
+	class string
 	age   model.Timestamp
 	// begin is the time of the first call, which a reserved ID predates. After a resume it is a lower bound.
 	begin    model.Timestamp
@@ -20,6 +23,13 @@ type txnProfile struct {
 
 func makeTxnProfile(call *pb.Call) txnProfile {
 	return txnProfile{label: call.GetLabel(), priority: uint8(call.GetPriority()), age: model.Timestamp(call.GetAge())}
+}
+
+// setClass does not retain class. It rarely needs a copy, because admittingClass is usually equal.
+func (p *txnProfile) setClass(class, admittingClass string) {
+	if p.class = admittingClass; class != admittingClass {
+		p.class = strings.Clone(class)
+	}
 }
 
 func (p *txnProfile) setPreviousIDs(ids []model.TxnID) { p.previousIDs = ids }

@@ -79,7 +79,7 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 	}
 	if k.mayRestore(claim) && k.period.canRestore(claim) {
 		// The token is kept, because the locks were never anyone else's. Requests that follow the claim need not wait for its reply.
-		txn := k.txns.add(claim.Txn, txnState{token: claim.Token, label: claim.Label, owner: claim.Owner})
+		txn := k.txns.add(claim.Txn, txnState{token: claim.Token, label: claim.Label, className: claim.ClassName, owner: claim.Owner})
 		k.period.restoreGrants(txn, claim)
 		if k.tokens.ended.hasEndedInEarlierEpoch(claim.Token) { // The next epoch must know that too.
 			k.tokens.endToken(claim.Token)

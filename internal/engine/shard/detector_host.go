@@ -120,7 +120,7 @@ func (h detectorHost) DescribeEdge(waiter model.WaitID, holder model.TxnID) (mod
 	}
 	description, _ := t.detector.GetWait(waiter.Txn)
 	return model.CertificateEdge{
-		Waiter: waiter, Label: wait.Txn.State.label, Priority: description.Priority, Age: description.Age,
+		Waiter: waiter, Label: wait.Txn.State.label, Class: wait.Txn.State.className, Priority: description.Priority, Age: description.Age,
 		Shard: t.env.shard, Epoch: t.epoch, Node: t.env.context.Node, Key: wait.GetKey(),
 		WaitMode: wait.Mode, WaitedAt: wait.Since,
 		GrantRequest: grant.Number, GrantMode: grant.Mode, GrantedAt: grant.Since,

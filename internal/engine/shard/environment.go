@@ -8,18 +8,20 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/routing"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+	"github.com/edgechase/edgechase/internal/engine/waitstats"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 // environment is what the components of one table share besides locks and transactions.
 type environment struct {
-	shard    model.ShardID
-	context  *loop.Context
-	cluster  *config.Cluster
-	router   *routing.Router
-	stats    *Stats
-	buffers  *buffers
-	recorder *recorder
+	shard       model.ShardID
+	context     *loop.Context
+	cluster     *config.Cluster
+	router      *routing.Router
+	stats       *Stats
+	waitHistory *waitstats.History
+	buffers     *buffers
+	recorder    *recorder
 	// markDirty has the table flushed at the end of this iteration.
 	markDirty func()
 	// isCurrent is cleared when the table is deposed or handed over. Timers and disk callbacks may run later.
@@ -44,6 +46,7 @@ type buffers struct {
 	values                       []model.Value
 	valueBytes                   []byte
 	sums                         []byte
+	classNames                   classNames
 
 	lockPool   locktable.Pool[txnState]
 	prefetcher prefetcher

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 	"unsafe"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -46,13 +47,13 @@ func makeTxnImage(txn *transaction) stored.Txn {
 		RankFloor: request.rankFloor, Request: request.number, GrantedCount: request.grantedCount, Failure: request.failure,
 		Phase: storedPhases[state.phase], IsReleased: state.isReleased(), IsEnded: state.isEnded(),
 		Grants: makeGrantImages(txn), Certificate: state.getCertificate(),
-		Label: state.label, BlockerID: blocker.Txn, BlockerLabel: blocker.Label,
+		Label: state.label, ClassName: state.className, BlockerID: blocker.Txn, BlockerLabel: blocker.Label,
 	}
 }
 
 func restoreTxnState(saved *stored.Txn) txnState {
 	state := txnState{
-		token: saved.Token, owner: saved.Owner, label: saved.Label, phase: restoredPhases[saved.Phase],
+		token: saved.Token, owner: saved.Owner, label: saved.Label, className: saved.ClassName, phase: restoredPhases[saved.Phase],
 		request: lastRequest{
 			rankFloor: saved.RankFloor, number: saved.Request, grantedCount: saved.GrantedCount, failure: saved.Failure,
 		},
@@ -168,6 +169,7 @@ func (t *table) restoreImage(image *stored.TableImage) {
 				Timeout: saved.Timeout, HeldShards: saved.HeldShards, Keys: [][]byte{saved.Key}, QueuedAt: saved.Since,
 				Changes: changes,
 			}, locktable.ClassHolder).Since = saved.Since // One class keeps the saved order.
+			txn.State.waiting.startTime -= max(time.Duration(t.env.context.GetClusterTime()-int64(saved.Since)), 0)
 		}
 	})
 	t.restoredAt = t.recordContent(false)

@@ -94,7 +94,9 @@ func (a *lockAcquirer) admitTxn(request *wire.LockRequest) {
 		a.replier.sendRefusal(id, owner, model.OutcomeOverloaded)
 	default:
 		a.markIfOverloaded(request)
-		a.acquireLocks(a.txns.create(id.Txn, owner, string(request.Label)), request)
+		txn := a.txns.create(id.Txn, owner, string(request.Label))
+		txn.State.className = a.env.buffers.classNames.findName(request)
+		a.acquireLocks(txn, request)
 	}
 }
 

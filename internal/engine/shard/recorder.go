@@ -77,7 +77,7 @@ func makeRequestRecord(recordType eventlog.Type, request *lockRequest) eventlog.
 
 func makeWaitRecord(wait *lockRequest, priority uint8, age model.Timestamp) eventlog.Record {
 	record := makeRequestRecord(eventlog.Wait, wait)
-	record.Priority, record.Age = priority, age
+	record.Priority, record.Age, record.Class = priority, age, wait.Txn.State.className
 	return record
 }
 

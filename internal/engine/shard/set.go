@@ -13,6 +13,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/engine/routing"
+	"github.com/edgechase/edgechase/internal/engine/waitstats"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 )
@@ -46,6 +47,7 @@ type Set struct {
 
 	// The replicas share the remaining fields.
 	stats         Stats
+	waitHistory   waitstats.History
 	coordinators  *liveness.Monitor
 	largeReleases releaseQueue
 	scheduler     *deadlock.Scheduler

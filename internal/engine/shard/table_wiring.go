@@ -12,7 +12,7 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 	set, epoch, locks, txns := r.set, content.image.Epoch, content.locks, content.txns
 	env := &environment{
 		shard: r.id, context: r.context, cluster: r.cluster, router: set.options.Router,
-		stats: &set.stats, buffers: r.buffers, recorder: r.recorder, markDirty: r.markDirty, isCurrent: true,
+		stats: &set.stats, waitHistory: &set.waitHistory, buffers: r.buffers, recorder: r.recorder, markDirty: r.markDirty, isCurrent: true,
 	}
 	t := &table{replica: r, env: env, epoch: epoch, openTerm: r.term, openIndex: openIndex, locks: locks, txns: txns}
 	locks.Pool, txns.pool = &r.buffers.lockPool, &r.buffers.lockPool

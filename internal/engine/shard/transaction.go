@@ -24,9 +24,10 @@ type (
 type txnState struct {
 	// token differs for each time that a transaction appears on the shard. Without it,
 	// a repeated request could take a lost lock again and hide the loss from the commit.
-	token   uint64
-	label   string
-	request lastRequest
+	token     uint64
+	label     string
+	className string
+	request   lastRequest
 	// owner is the only coordinator whose messages count. A replaced one could otherwise release or commit.
 	owner model.Owner
 	// dependency is the highest commit whose write the transaction read before it was applied, or 0. See commitSequence.
@@ -98,7 +99,10 @@ type waitDetails struct {
 	// queuedAt is when the request, or the one that it replaces, was first queued.
 	queuedAt model.Timestamp
 	deadline time.Duration // 0 if unbounded
-	timer    *timers.Timer
+	// startTime and holderClass describe the start of the wait, for waitstats.
+	startTime   time.Duration
+	holderClass string
+	timer       *timers.Timer
 }
 
 type victimDetails struct {

@@ -57,6 +57,7 @@ func (m *waitManager) enqueue(txn *transaction, request *wire.LockRequest, class
 	details := &waitDetails{queuedAt: cmp.Or(request.QueuedAt, now)}
 	txn.State.startWait(details)
 	wait := m.locks.Enqueue(txn, request.Keys[0], request.Mode, request.Wait.Request, class)
+	details.startTime, details.holderClass = m.env.context.Now(), findHolderClass(wait)
 	if wait.Mode == model.Increment || request.MayDowngrade() && !wait.IsUpgrade {
 		addReservation(wait, request.Changes[0])
 	}
@@ -141,6 +142,7 @@ func (m *waitManager) finishWait(grant *lockRequest) {
 // reportGrant follows the record of the grant of a queued request.
 func (m *waitManager) reportGrant(grant *lockRequest) {
 	m.reclaims.observeGrant(grant)
+	m.countEndedWait(grant)
 	m.stopTracking(grant.Txn)
 	grant.Txn.State.finishWait()
 	grant.Txn.State.request.hasQueue = grant.HasWaiters()
@@ -240,6 +242,7 @@ func (m *waitManager) findBlocker(wait *lockRequest) *transaction {
 
 // dequeue removes the wait of txn. The caller makes the transition out of phaseWaiting.
 func (m *waitManager) dequeue(txn *transaction) {
+	m.countEndedWait(txn.Wait)
 	m.locks.Withdraw(txn)
 	m.stopTracking(txn)
 	m.env.markDirty()

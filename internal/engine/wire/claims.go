@@ -68,6 +68,7 @@ type Claim struct {
 	StateChecksum uint32
 	ResumePoints  []ResumePoint
 	Label         string
+	ClassName     string
 	Grants        []ClaimedGrant
 }
 
@@ -112,6 +113,7 @@ func (m *Claim) Code(c *codec.Codec) {
 	codec.Int(c, &m.StateChecksum)
 	codec.Slice(c, &m.ResumePoints, codec.Struct)
 	codec.String(c, &m.Label)
+	codec.String(c, &m.ClassName)
 	codec.Slice(c, &m.Grants, codec.Struct)
 }
 

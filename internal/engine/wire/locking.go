@@ -85,6 +85,8 @@ type LockRequest struct {
 	Label          []byte
 	HeldShards     []model.ShardID
 	Keys           [][]byte
+	// ClassName, without a Token, is the class that the client has named.
+	ClassName []byte
 	// PreviousTxns, in the first request of a first call on a shard, has the transactions that have made the same call.
 	PreviousTxns []model.TxnID
 	// UnreadKeys need no value, because the transaction overwrites them. The reply may have any value for them.
@@ -135,6 +137,7 @@ func (m *LockRequest) Code(c *codec.Codec) {
 	}
 	codec.Int(c, &m.Epoch)
 	codec.Bytes(c, &m.Label)
+	codec.Bytes(c, &m.ClassName)
 	codec.ReusedInts(c, &m.HeldShards)
 	codec.Section(c, m.Timeout != 0 || m.TimeToDeadline != 0 || m.Floor != 0 || m.Hint != nil, func() {
 		codec.Int(c, &m.Timeout)

@@ -21,7 +21,7 @@ func makeEmptyMessages() []Message {
 
 var sampleRequest = LockRequest{
 	Wait: model.WaitID{Txn: model.TxnID{Sequence: 7, Coordinator: 9}, Request: 2}, Epoch: 3, Mode: model.Exclusive,
-	Timeout: 5, Label: []byte("label"), HeldShards: []model.ShardID{17, 203}, Keys: [][]byte{[]byte("key")},
+	Timeout: 5, ClassName: []byte("class"), Label: []byte("label"), HeldShards: []model.ShardID{17, 203}, Keys: [][]byte{[]byte("key")},
 }
 
 func TestFrameRoundTrip(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -55,6 +56,7 @@ func TestIdempotentCalls(t *testing.T) {
 		{"FailedConditionIsFinal", testFailedConditionIsFinal},
 		{"DeadlocksAreRetried", testUnaryDeadlocksAreRetried},
 		{"DeadlineReleasesLocks", testUnaryDeadlineReleasesLocks},
+		{"OperatorCancelIsNotRepeated", testOperatorCancelIsNotRepeated},
 		{"InvalidRequests", testInvalidUnaryRequests},
 		{"RecordsHaveTheirOwnKeySpace", testRecordsHaveTheirOwnKeySpace},
 		{"RecordsSurviveARestore", testRecordsSurviveARestore},
@@ -140,6 +142,21 @@ func testUnaryDeadlineReleasesLocks(t *testing.T, f *fixture) {
 	response, err := stub.RunSteps(t.Context(), request)
 	require.NoError(t, err)
 	require.Equal(t, "8", string(response.GetRows()[1].GetValue()))
+}
+
+func testOperatorCancelIsNotRepeated(t *testing.T, f *fixture) {
+	holder := beginWriter(t, f.store, "0", "canceled")
+	waitForCall := startCall(t, func() error {
+		_, err := f.store.RunStepsOnce(t.Context(), "canceled", client.TxnOptions{Label: "unary waiter"}, client.Add("canceled", 1))
+		return err
+	})
+	f.waitForWaiters(t, 1)
+	listing, err := f.NewCommand("txn", "list", "--label", "unary waiter", "--config", f.ConfigPath).Output()
+	require.NoError(t, err)
+	f.requireCommand(t, 0, "CANCELED", "txn", "cancel", string(regexp.MustCompile(`[0-9a-f]{24}`).Find(listing)))
+	require.ErrorIs(t, waitForCall(), client.ErrCanceled)
+	require.NoError(t, holder.Commit(t.Context()))
+	require.Equal(t, []string{"0"}, f.readValues(t, "canceled"))
 }
 
 func testInvalidUnaryRequests(t *testing.T, f *fixture) {

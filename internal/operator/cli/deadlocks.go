@@ -20,13 +20,13 @@ const (
 
 func init() {
 	registerCommand(func() *cobra.Command {
-		return newCommandGroup("deadlocks", "List, explain and check past deadlocks",
-			newDeadlocksListCommand(), newDeadlocksShowCommand(), newDeadlocksCheckCommand())
+		return newCommandGroup("deadlocks", "List, count, explain and check past deadlocks",
+			newDeadlocksListCommand(), newDeadlocksTopCommand(), newDeadlocksShowCommand(), newDeadlocksCheckCommand())
 	})
 }
 
 // registerFilterFlags adds the flags that select certificates, and returns the filter that they set.
-func registerFilterFlags(command *cobra.Command, labelUsage string) *admin.CertificateFilter {
+func registerFilterFlags(command *cobra.Command, memberUsage string) *admin.CertificateFilter {
 	filter, flags := &admin.CertificateFilter{End: explain.MaxTimestamp}, command.Flags()
 	flags.Func("since", "only from `TIME` on: RFC 3339, or a duration before now such as 15m", bindTimeFlag(&filter.Start))
 	flags.Func("until", "only before `TIME`", bindTimeFlag(&filter.End))
@@ -34,14 +34,25 @@ func registerFilterFlags(command *cobra.Command, labelUsage string) *admin.Certi
 		filter.Key = []byte(explain.UnquoteText(text))
 		return requireNonEmpty(string(filter.Key))
 	})
-	flags.Func("label", labelUsage+", which may be a double-quoted Go string", func(text string) error {
-		filter.Label = explain.UnquoteText(text)
-		return requireNonEmpty(filter.Label)
+	registerLabelFlag(command, "only cycles "+memberUsage+" label", func(label model.TextSearch) {
+		filter.Label, filter.IsLabelExact = string(label.Text), label.IsTextExact
+	})
+	flags.Func("class", "only cycles "+memberUsage+" class is `NAME`", func(text string) error {
+		filter.Class = new(explain.UnquoteText(text))
+		return requireNonEmpty(text)
 	})
 	return filter
 }
 
-// requireNonEmpty refuses an empty filter value, which would select every deadlock.
+// registerLabelFlag gives --label the same meaning in every command.
+func registerLabelFlag(command *cobra.Command, usagePrefix string, setLabel func(model.TextSearch)) {
+	command.Flags().Func("label", usagePrefix+" contains `TEXT` in any letter case or, if that is a double-quoted Go string, equals it", func(text string) error {
+		setLabel(explain.ParseTextSearch(text))
+		return requireNonEmpty(text)
+	})
+}
+
+// requireNonEmpty refuses an empty filter value, which would select everything.
 func requireNonEmpty(value string) error {
 	if value == "" {
 		return errors.New("the value is empty")

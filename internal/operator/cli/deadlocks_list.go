@@ -21,12 +21,12 @@ func newDeadlocksListCommand() *cobra.Command {
 		Short: "List past deadlocks, newest first, with each member's label, key and shard",
 		Args:  cobra.NoArgs,
 	}
-	filter, flags := registerFilterFlags(command, "only cycles with a member that has `LABEL`"), command.Flags()
+	filter, flags := registerFilterFlags(command, "with a member whose"), command.Flags()
 	flags.Func("txn", "only cycles with the transaction `ID`", func(text string) error {
 		filter.Txn = new(model.TxnID)
 		return filter.Txn.UnmarshalText([]byte(text))
 	})
-	flags.BoolVar(&filter.IsVictimOnly, "victim", false, "apply --label and --txn to the victim only")
+	flags.BoolVar(&filter.IsVictimOnly, "victim", false, "apply --label, --class and --txn to the victim only")
 	limit := flags.Uint("limit", 0,
 		fmt.Sprintf("list at most `N` deadlocks; 0 lists all (default %d, or 0 with --json)", defaultDeadlockLimit))
 	isJSON := flags.Bool("json", false, "print a JSON array, with one deadlock per line")

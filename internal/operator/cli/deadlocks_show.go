@@ -26,14 +26,14 @@ func newDeadlocksShowCommand() *cobra.Command {
 			"ID is a certificate ID or the victim's transaction ID. Without ID, the newest deadlock that matches the filters is shown.",
 		Args: cobra.MaximumNArgs(1),
 	}
-	filter, flags := registerFilterFlags(command, "only cycles whose victim has `LABEL`"), command.Flags()
+	filter, flags := registerFilterFlags(command, "whose victim's"), command.Flags()
 	filter.IsVictimOnly = true
 	isJSON, isDOT := flags.Bool("json", false, "print JSON"), flags.Bool("dot", false, "print a Graphviz graph")
 	command.MarkFlagsMutuallyExclusive("json", "dot")
 	bindAdminClient(command, func(client *admin.Client, arguments []string) error {
-		if hasFilter := slices.ContainsFunc([]string{"label", "key", "since", "until"},
+		if hasFilter := slices.ContainsFunc([]string{"label", "class", "key", "since", "until"},
 			flags.Changed); hasFilter == (len(arguments) > 0) {
-			return usageError{errors.New("expected either ID, or at least one of --label, --key, --since and --until")}
+			return usageError{errors.New("expected either ID, or at least one of --label, --class, --key, --since and --until")}
 		}
 		findDeadlock, err := selectDeadlockFinder(arguments, *filter)
 		if err != nil {

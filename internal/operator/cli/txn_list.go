@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
 	"github.com/edgechase/edgechase/internal/operator/explain"
 	"github.com/edgechase/edgechase/internal/server/admin"
@@ -18,18 +19,19 @@ func newTxnListCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	order := flags.String("sort", "oldest", "`ORDER`: oldest, idle (only idle transactions) or blocking (only root blockers)")
-	label := flags.String("label", "", "only labels that contain `TEXT`, which may be a double-quoted Go string")
+	var label model.TextSearch
+	registerLabelFlag(command, "only transactions whose label", func(parsed model.TextSearch) { label = parsed })
 	limit := flags.Int("limit", 20, "list at most `N` transactions")
 	bindReport(command, func(client *admin.Client, _ []string) (commandReport, error) {
 		if *limit < 1 || *limit > coordinator.MaxListedTxns {
 			return nil, usageError{fmt.Errorf("--limit is %d, expected 1 to %d", *limit, coordinator.MaxListedTxns)}
 		}
-		query := coordinator.TxnQuery{Label: explain.UnquoteText(*label), Limit: *limit, IsIdleOnly: *order == "idle"}
+		query := coordinator.TxnQuery{TextSearch: label, Limit: *limit, IsIdleOnly: *order == "idle"}
 		switch *order {
 		case "oldest", "idle":
 			return explain.ListTxns(command.Context(), client, query), nil
 		case "blocking":
-			return explain.ListBlockingTxns(command.Context(), client, query.Label, query.Limit), nil
+			return explain.ListBlockingTxns(command.Context(), client, label, query.Limit), nil
 		default:
 			return nil, usageError{fmt.Errorf("--sort is %q, expected oldest, idle or blocking", *order)}
 		}

@@ -31,6 +31,7 @@ type Deadlock struct {
 type Member struct {
 	Txn      model.TxnID `json:"txn_id"`
 	Label    string      `json:"label"`
+	Class    string      `json:"class"`
 	Priority uint8       `json:"priority"`
 	// FirstAttemptTime determines the transaction's age.
 	FirstAttemptTime time.Time `json:"first_attempt_time"`
@@ -61,7 +62,7 @@ func describeCertificate(certificate *model.Certificate) *Deadlock {
 	for index, edge := range edges {
 		closedAt = max(closedAt, edge.WaitedAt, edge.GrantedAt)
 		deadlock.Members[index] = Member{
-			Txn: edge.Waiter.Txn, Label: edge.Label, Priority: edge.Priority, FirstAttemptTime: convertTimestamp(edge.Age),
+			Txn: edge.Waiter.Txn, Label: edge.Label, Class: edge.Class, Priority: edge.Priority, FirstAttemptTime: convertTimestamp(edge.Age),
 			Row: makeRow(edge.Shard, edge.Key), WaitMode: edge.WaitMode.String(),
 			Holder: edges[(index+1)%len(edges)].Waiter.Txn, HolderMode: edge.GrantMode.String(),
 			Node: edge.Node, Epoch: edge.Epoch, WaitRecord: edge.WaitedAt, GrantRecord: edge.GrantedAt,

@@ -38,9 +38,9 @@ func (d *Deadlock) WriteText(output io.Writer) error {
 	fmt.Fprintf(t, "Deadlock %s at %s, decided %s after the cycle closed\n",
 		d.ID, FormatTime(d.Time), d.FormatDecisionTime())
 	fmt.Fprintf(t, "Victim: %s %s\nReason: %s\n\n", d.Victim, QuoteText(d.Members[0].Label), d.Reason)
-	t.writeRow("MEMBER", "TRANSACTION", "LABEL", "PRIORITY", "FIRST ATTEMPT")
+	t.writeRow("MEMBER", "TRANSACTION", "LABEL", "PRIORITY", "FIRST ATTEMPT", "CLASS")
 	for index, member := range d.Members {
-		t.writeRow(index+1, member.Txn, QuoteText(member.Label), member.Priority, FormatTime(member.FirstAttemptTime))
+		t.writeRow(index+1, member.Txn, QuoteText(member.Label), member.Priority, FormatTime(member.FirstAttemptTime), formatClass(member.Class))
 	}
 	t.writeRow("\nWAITER", "HOLDER", "SHARD", "KEY", "REQUESTED", "HELD", "NODE", "WAIT RECORD", "GRANT RECORD")
 	for index, member := range d.Members {

@@ -29,7 +29,7 @@ type Row struct {
 }
 
 func makeRow(shard model.ShardID, key string) Row {
-	if utf8.ValidString(key) {
+	if key = model.DescribeKey(key); utf8.ValidString(key) {
 		return Row{Shard: shard, Key: key}
 	}
 	return Row{Shard: shard, Key: key, KeyBytes: []byte(key)}
@@ -50,6 +50,12 @@ func UnquoteText(text string) string {
 		return unquoted
 	}
 	return text
+}
+
+// ParseTextSearch selects the values that contain text in any letter case or, if it is a double-quoted Go string literal, equal that.
+func ParseTextSearch(text string) model.TextSearch {
+	unquoted := UnquoteText(text)
+	return model.TextSearch{Text: []byte(unquoted), IsTextExact: unquoted != text}
 }
 
 // EncodeJSON is json.Marshal with every unprintable character escaped, so that a terminal does not interpret it.

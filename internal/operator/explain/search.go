@@ -122,7 +122,7 @@ func getFirst(deadlocks iter.Seq[*Deadlock]) *Deadlock {
 
 func (s *Search) newCursor(shard model.ShardID, filter admin.CertificateFilter) *certificateCursor {
 	query := admin.CertificateQuery{CertificateFilter: filter, Shard: shard, ScanCount: firstScanCount}
-	if filter.Txn != nil || filter.Label != "" || len(filter.Key) > 0 || len(filter.Text) > 0 {
+	if filter.Txn != nil || filter.Class != nil || filter.Label != "" || filter.IsLabelExact || len(filter.Key) > 0 || len(filter.Text) > 0 {
 		query.ScanCount = firstFilteredScanCount
 	}
 	return &certificateCursor{query: query, sources: s.sources[shard]}

@@ -69,8 +69,8 @@ func (g *waitGraph) countBlocked(txns []ListedTxn) {
 	}
 }
 
-// ListBlockingTxns returns the limit root blockers that block the most transactions, among those whose label contains label.
-func ListBlockingTxns(ctx context.Context, client *admin.Client, label string, limit int) *TxnList {
+// ListBlockingTxns returns the limit root blockers that block the most transactions, among those whose label matches label.
+func ListBlockingTxns(ctx context.Context, client *admin.Client, label model.TextSearch, limit int) *TxnList {
 	client = client.WithFailFast()
 	graph, coverage := readWaitGraph(ctx, client)
 	roots, described := graph.listRootBlockers(), txnSet{}
@@ -78,7 +78,7 @@ func ListBlockingTxns(ctx context.Context, client *admin.Client, label string, l
 	coverage.coordinatorError = described.describeTxns(ctx, client)
 	txns := []ListedTxn{}
 	for _, root := range roots {
-		if len(txns) < limit && root.Txn.State != coordinator.StateEnded && strings.Contains(root.Txn.Label, label) {
+		if len(txns) < limit && root.Txn.State != coordinator.StateEnded && label.MatchesText(root.Txn.Label) {
 			txns = append(txns, ListedTxn{root.Txn, root.BlockedCount})
 		}
 	}

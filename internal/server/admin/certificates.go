@@ -30,8 +30,10 @@ type CertificateFilter struct {
 	Start model.Timestamp `json:"start"`
 	End   model.Timestamp `json:"end"`
 	Key   []byte          `json:"key,omitempty"`
-	// Label and Txn must match the same member, which must be the victim if IsVictimOnly is set.
+	// Label, Class and Txn must match the same member, which must be the victim if IsVictimOnly is set.
 	Label        string       `json:"label,omitempty"`
+	IsLabelExact bool         `json:"label_exact,omitempty"`
+	Class        *string      `json:"class,omitempty"`
 	Txn          *model.TxnID `json:"txn_id,omitempty"`
 	IsVictimOnly bool         `json:"victim_only,omitempty"`
 	// TextSearch must match some key or label.
@@ -40,7 +42,10 @@ type CertificateFilter struct {
 
 // listRequiredBytes returns byte strings that occur in the encoding of every matching certificate.
 func (f *CertificateFilter) listRequiredBytes() [][]byte {
-	required := [][]byte{[]byte(model.GetTextPrefix(string(f.Key))), []byte(model.GetTextPrefix(f.Label))}
+	required := [][]byte{[]byte(model.GetTextPrefix(string(f.Key)))}
+	if f.IsLabelExact {
+		required = append(required, []byte(model.GetTextPrefix(f.Label)))
+	}
 	if f.IsTextExact {
 		required = append(required, f.Text)
 	}
@@ -61,8 +66,10 @@ func (f *CertificateFilter) matchesEdges(edges []model.CertificateEdge) bool {
 	if len(f.Key) > 0 && !slices.ContainsFunc(edges, func(edge model.CertificateEdge) bool { return model.MatchesCertificateText(edge.Key, string(f.Key)) }) {
 		return false
 	}
+	label := model.TextSearch{Text: []byte(f.Label), IsTextExact: f.IsLabelExact}
 	index := slices.IndexFunc(edges, func(edge model.CertificateEdge) bool {
-		return (f.Label == "" || model.MatchesCertificateText(edge.Label, f.Label)) && (f.Txn == nil || edge.Waiter.Txn == *f.Txn)
+		hasLabel := label.MatchesText(edge.Label) || model.MatchesCertificateText(edge.Label, f.Label)
+		return hasLabel && (f.Class == nil || edge.Class == *f.Class) && (f.Txn == nil || edge.Waiter.Txn == *f.Txn)
 	})
 	return index == 0 || index > 0 && !f.IsVictimOnly
 }

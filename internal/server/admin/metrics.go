@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -24,16 +25,16 @@ const metricPrefix = "edgechase_"
 // statusCollector converts a NodeStatus to metrics at each scrape, so event loops update only plain integers.
 // No label value comes from a key, a label, a shard or a peer.
 type statusCollector struct {
-	collectStatus func(context.Context) (*NodeStatus, error)
+	server *Server
 	// scraperExpiry is the expiry of the request's certificate, or the zero time for plaintext.
 	scraperExpiry time.Time
 }
 
-func newMetricsHandler(collectStatus func(context.Context) (*NodeStatus, error)) http.HandlerFunc {
+func newMetricsHandler(server *Server) http.HandlerFunc {
 	processRegistry := prometheus.NewRegistry()
 	processRegistry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return func(writer http.ResponseWriter, request *http.Request) {
-		collector := statusCollector{collectStatus: collectStatus}
+		collector := statusCollector{server: server}
 		if request.TLS != nil {
 			collector.scraperExpiry = pki.GetPeerExpiry(*request.TLS)
 		}
@@ -50,13 +51,17 @@ func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
-	status, err := c.collectStatus(ctx)
-	if err != nil {
+	status, statusErr := c.server.collectStatus(ctx)
+	waitHistograms, err := c.server.collectWaitHistograms(ctx)
+	if err = cmp.Or(statusErr, err); err != nil {
 		output <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
 	}
 	w := metricWriter{output: output}
 	w.writeTransactionMetrics(&status.Stats)
+	for class, histogram := range waitHistograms {
+		w.withLabel("class", class).writeHistogram("lock_wait_seconds", "Durations of the lock waits that ended on this node.", histogram)
+	}
 	w.writeDetectorMetrics(&status.Stats)
 	w.writeRaftMetrics(status)
 	w.writeLinkMetrics(&status.Links)

@@ -68,6 +68,7 @@ type Server struct {
 	certificateRate *rate.Limiter
 	configFileMutex sync.Mutex
 	activity        activityRecorder
+	waitClasses     waitClasses
 }
 
 // NewServer returns a server that is ready for Serve. page serves GET requests for all other paths.
@@ -115,7 +116,7 @@ func (s *Server) newAuthenticatedRouter(page http.Handler) *http.ServeMux {
 	}
 	router.Handle("GET "+proxyCheckPath, serveResult(s.checkProxy))
 	router.Handle("GET /", page)
-	router.Handle("GET /metrics", newMetricsHandler(s.collectStatus))
+	router.Handle("GET /metrics", newMetricsHandler(s))
 	router.HandleFunc("GET /debug/pprof/", pprof.Index)
 	router.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	router.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
@@ -134,6 +135,7 @@ func (s *Server) listQueryHandlers() map[string]http.Handler {
 		"POST " + uncreatedShardsPath: serveQuery(s.listUncreatedShards),
 		"POST " + locksPath:           serveInspection(s, s.listLocks),
 		"POST " + certificatesPath:    serveInspection(s, s.scanCertificates),
+		"POST " + pastWaitsPath:       serveInspection(s, s.sumPastWaits),
 		"POST " + listTxnsPath:        serveInspection(s, s.listTxns),
 		"POST " + describeTxnsPath:    serveInspection(s, s.describeTxns),
 	}

@@ -125,10 +125,9 @@ func truncateMatches[T any](matches *[]T) (isTruncated bool) {
 }
 
 func parseFilter(query, before string) (filter admin.CertificateFilter, err error) {
-	text := explain.UnquoteText(query)
-	filter = admin.CertificateFilter{End: explain.MaxTimestamp, TextSearch: model.TextSearch{Text: []byte(text), IsTextExact: text != query}}
-	if len(text) > model.MaxKeyBytes {
-		return filter, fmt.Errorf("the search text has %d bytes, and the longest key %d", len(text), model.MaxKeyBytes)
+	filter = admin.CertificateFilter{End: explain.MaxTimestamp, TextSearch: explain.ParseTextSearch(query)}
+	if len(filter.Text) > model.MaxKeyBytes {
+		return filter, fmt.Errorf("the search text has %d bytes, and the longest key %d", len(filter.Text), model.MaxKeyBytes)
 	}
 	if before != "" {
 		if filter.End, err = explain.ParseTime(before); err != nil {

@@ -11,8 +11,9 @@ import (
 // recordDecoder decodes the records of one segment, block by block.
 type recordDecoder struct {
 	deltaState
-	block       string // the undecoded rest of the current block
-	isMalformed bool
+	block        string // the undecoded rest of the current block
+	isMalformed  bool
+	lacksClasses bool
 }
 
 func (d *recordDecoder) readString(size uint64) string {
@@ -100,8 +101,19 @@ func (d *recordDecoder) decodeRecord(record *Record) bool {
 	if record.Type == Wait {
 		record.Priority = d.readByte()
 		record.Age = model.Timestamp(d.txn.Sequence - uint64(d.readVarint()))
+		record.Class = d.readClass()
 	}
 	return !d.isMalformed && hasCompactEncoding(record)
+}
+
+func (d *recordDecoder) readClass() string {
+	if d.lacksClasses {
+		return ""
+	}
+	if size := d.readUvarint(); size > 0 {
+		d.class = d.readString(size - 1)
+	}
+	return d.class
 }
 
 func (d *recordDecoder) decodeTxn() {

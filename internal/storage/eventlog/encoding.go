@@ -29,6 +29,7 @@ type deltaState struct {
 	monotonic    time.Duration
 	shard        model.ShardID
 	txn          model.TxnID
+	class        string // of the last compact Wait
 	coordinators [coordinatorSlots]uint32
 	codec        codec.Codec
 }
@@ -79,7 +80,7 @@ func (r *generalFields) Code(c *codec.Codec) {
 
 // codeOptionalFields codes a bit mask, and then the fields that it selects.
 func (r *generalFields) codeOptionalFields(c *codec.Codec) {
-	const certificateBit, votersBit = 1, 2
+	const certificateBit, votersBit, classBit = 1, 2, 4
 	var mask uint8
 	if r.Certificate != nil || r.EncodedCertificate != nil {
 		mask |= certificateBit
@@ -87,7 +88,12 @@ func (r *generalFields) codeOptionalFields(c *codec.Codec) {
 	if len(r.Voters) > 0 {
 		mask |= votersBit
 	}
-	codec.Int(c, &mask)
+	if r.Class != "" {
+		mask |= classBit
+	}
+	if codec.Int(c, &mask); mask&classBit != 0 {
+		codec.String(c, &r.Class)
+	}
 	if mask&votersBit != 0 {
 		codec.Slice(c, &r.Voters, codec.Int)
 	}
@@ -142,8 +148,18 @@ func (s *deltaState) appendRecord(buffer []byte, record *Record) []byte {
 	}
 	if record.Type == Wait {
 		buffer = binary.AppendVarint(append(buffer, record.Priority), int64(record.Txn.Sequence-uint64(record.Age)))
+		buffer = s.appendClass(buffer, record.Class)
 	}
 	return buffer
+}
+
+// appendClass appends 0 for the previous class, and otherwise its length plus 1 and its bytes.
+func (s *deltaState) appendClass(buffer []byte, class string) []byte {
+	if class == s.class {
+		return append(buffer, 0)
+	}
+	s.class = class
+	return append(binary.AppendUvarint(buffer, uint64(len(class))+1), class...)
 }
 
 func (s *deltaState) appendTxn(buffer []byte, txn model.TxnID) []byte {

@@ -9,8 +9,10 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// FormatVersion is the version of the segment format. Version 1 has no Header.PreviousIncarnation.
-const FormatVersion = 2
+// FormatVersion is the version of the segment format. Version 1 has no Header.PreviousIncarnation, and 2 no Record.Class.
+const FormatVersion = 3
+
+const firstVersionWithClasses = 3
 
 // FileExtension ends the name of every segment file.
 const FileExtension = ".events"

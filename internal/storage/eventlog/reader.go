@@ -67,6 +67,7 @@ func NewReader(source io.ReaderAt, size int64) (*Reader, error) {
 	if version := signature[len(magic)]; version < 1 || version > FormatVersion {
 		return nil, fmt.Errorf("event log format version is %d, expected 1 to %d", version, FormatVersion)
 	}
+	r.decoder.lacksClasses = signature[len(magic)] < firstVersionWithClasses
 	kind, payload, err := r.readBlock(r.input, r.offset)
 	if err != nil {
 		return nil, err

@@ -26,7 +26,7 @@ const (
 	// TableClose (Term, Epoch, Voters, Outcome): the leader stops. OutcomeLockLost ends all
 	// waits and unprepared grants. TableCloseHandedOver offers the table to the next leader.
 	TableClose
-	// Wait (Txn, Request, Key, Mode, Priority, Age): a request joins the queue, at
+	// Wait (Txn, Request, Key, Mode, Priority, Age, Class): a request joins the queue, at
 	// the tail, or ahead of all non-upgrades if it is an upgrade.
 	Wait
 	// Grant (Txn, Request, Key, Mode): a lock is granted or upgraded. It ends the
@@ -90,6 +90,7 @@ type Record struct {
 	Age       model.Timestamp
 	Txn       model.TxnID
 	Key       string
+	Class     string
 
 	Term        uint64
 	Epoch       uint64

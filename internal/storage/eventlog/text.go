@@ -30,6 +30,9 @@ func (t Type) String() string {
 func (r *Record) String() string {
 	text := fmt.Sprintf("%d %s shard=%d %s %s", r.Timestamp,
 		time.Unix(0, r.WallTime).UTC().Format("2006-01-02T15:04:05.000000Z"), r.Shard, r.Type, r.formatFields())
+	if r.Class != "" {
+		text += fmt.Sprintf(" class=%q", r.Class)
+	}
 	if r.Carried {
 		text += " carried"
 	}

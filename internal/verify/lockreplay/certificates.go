@@ -125,7 +125,7 @@ func (v *Victim) compareCertificate(certificate *model.Certificate) string {
 	}
 	for index, expected := range v.expectedEdges {
 		actual := certificate.Edges[index]
-		expected.Label = actual.Label
+		expected.Label, expected.Class = actual.Label, actual.Class
 		expected.Priority = actual.Priority
 		expected.Age = actual.Age
 		expected.Node = actual.Node

@@ -141,7 +141,7 @@ func (c *checker) checkEdge(index int) {
 
 	claimed := c.certificate.Edges[index]
 	recorded := model.CertificateEdge{
-		Waiter: getWaitID(wait), Label: claimed.Label, Priority: wait.Priority, Age: wait.Age,
+		Waiter: getWaitID(wait), Label: claimed.Label, Class: claimed.Class, Priority: wait.Priority, Age: wait.Age,
 		Shard: pin.Shard, Epoch: edge.Epoch, Node: edge.Node, Key: wait.Key, WaitMode: wait.Mode, WaitedAt: wait.Since,
 		GrantRequest: grant.Request, GrantMode: grant.Mode, GrantedAt: grant.Since,
 	}

@@ -2,6 +2,7 @@ package stored
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/edgechase/edgechase/deadlock"
@@ -11,7 +12,7 @@ import (
 )
 
 // imageVersion is the current HandoverBody.ImageVersion. Version 0 has no watermarks, labels or blockers,
-// version 1 no owners, and version 2 no conflicts. Version 3 is not compressed.
+// version 1 no owners, and version 2 no conflicts. Version 3 has no classes, and is not compressed.
 const imageVersion = 4
 
 // TableImage is the content with which a lock table opens.
@@ -64,6 +65,11 @@ func (v versionedImage) Code(c *codec.Codec) {
 	v.image.Search.Code(c)
 	if v.version >= 3 {
 		codec.Slice(c, &v.image.Conflicts, codec.Struct)
+	}
+	if v.version >= 4 && (c.IsDecoding() && !c.IsAtEnd() || slices.ContainsFunc(v.image.Txns, func(txn Txn) bool { return txn.ClassName != "" })) {
+		for index := range v.image.Txns {
+			codec.String(c, &v.image.Txns[index].ClassName)
+		}
 	}
 }
 
@@ -128,6 +134,7 @@ type Txn struct {
 	Grants       []Grant
 	Certificate  []byte
 	Label        string
+	ClassName    string
 	// BlockerID and BlockerLabel name the holder that caused Failure, if any.
 	BlockerID    model.TxnID
 	BlockerLabel string

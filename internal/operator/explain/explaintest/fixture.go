@@ -74,14 +74,14 @@ func (f *Fixture) WaitForOutput(t *testing.T, expected string, arguments ...stri
 	}, timeout, pollInterval)
 }
 
-// MakeDeadlock runs a cycle in which member i has priority i and waits for keys[i], and returns the error of member 0.
+// MakeDeadlock runs a cycle in which member i has priority i and the class "member<i>", and waits for keys[i], and returns the error of member 0.
 func (f *Fixture) MakeDeadlock(t *testing.T, labels, keys []string) (deadlock *client.DeadlockError) {
 	t.Helper()
 	var members []*client.Txn
 	var results []<-chan error
 	for index, label := range labels {
 		members = append(members,
-			f.beginHolder(t, client.TxnOptions{Label: label, Priority: uint8(index)}, keys[(index+len(keys)-1)%len(keys)]))
+			f.beginHolder(t, client.TxnOptions{Label: label, Class: fmt.Sprint("member", index), Priority: uint8(index)}, keys[(index+len(keys)-1)%len(keys)]))
 	}
 	for index, txn := range members {
 		results = append(results, startWait(t, txn, keys[index]))
@@ -94,11 +94,11 @@ func (f *Fixture) MakeDeadlock(t *testing.T, labels, keys []string) (deadlock *c
 	return deadlock
 }
 
-// MakeQueue returns an idle holder of key, and starts waiterCount requests for it.
+// MakeQueue returns an idle holder of key, of the class "holder", and starts waiterCount requests for it, of the class "waiter".
 func (f *Fixture) MakeQueue(t *testing.T, label, key string, waiterCount int) *client.Txn {
-	holder := f.beginHolder(t, client.TxnOptions{Label: label}, key)
+	holder := f.beginHolder(t, client.TxnOptions{Label: label, Class: "holder"}, key)
 	for range waiterCount {
-		startWait(t, f.store.Begin(client.TxnOptions{}), key)
+		startWait(t, f.store.Begin(client.TxnOptions{Class: "waiter"}), key)
 	}
 	return holder
 }
