@@ -13,7 +13,7 @@ const (
 	maxWideHolders   = 128
 	minReportCost    = budgetWindow / 8
 	// wideProbeCost is that of each holder, in Scheduler.wideProbes.
-	wideProbeCost = 50 * time.Microsecond
+	wideProbeCost = 250 * time.Microsecond
 	// costPerEntry, for each holder or wait, takes over on locks with thousands of them.
 	costPerEntry = 10 * time.Microsecond
 )

@@ -14,6 +14,8 @@ type Scheduler struct {
 	scouts, fencePolls budget
 	// wideProbes is shared by the widely shared locks. Beyond it they sweep, which costs far less on dense graphs.
 	wideProbes budget
+	// sweepCount is the number of running sweeps that have not yielded their claims.
+	sweepCount int
 	// jobs has a timer for runTurn exactly while it is not empty.
 	jobs []job
 }

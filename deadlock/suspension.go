@@ -8,6 +8,10 @@ import (
 const (
 	// maxSweepJitter spreads the sweeps of locks that are suspended together, so that the first claims the others.
 	maxSweepJitter = 2 * time.Millisecond
+	// While maxRunningSweeps run on its Scheduler, a lock delays its own by up to maxSweepDelay, since one of those may claim it.
+	// It does so at most maxSweepDelays times, because they may all wait for an unreachable shard (P3).
+	maxRunningSweeps, maxSweepDelays = 4, 16
+	maxSweepDelay                    = 32 * time.Millisecond
 	// claimTimeout is how long a lock waits for the end of a sweep whose shard is slow or has failed.
 	claimTimeout = 500 * time.Millisecond
 	// maxSweepAttempts is how often a widely shared lock sweeps in vain before it resumes anyway. Sweeps
@@ -35,6 +39,7 @@ type suspension struct {
 	// remainingAttempts is positive until a sweep of the lock is complete, or maxSweepAttempts have been made.
 	remainingAttempts int8
 	postponementCount uint8
+	sweepDelayCount   uint8
 	// claim is the sweep that the lock is part of, if isClaimed is set and pausedUntil has not passed.
 	isClaimed bool
 	claim     sweepID
@@ -78,11 +83,13 @@ func (p *suspender) deferLaunch(lock *vertex) {
 	}
 }
 
-func (p *suspender) scheduleResumption(lock *vertex) {
+func (p *suspender) scheduleResumption(lock *vertex) { p.scheduleWithJitter(lock, maxSweepJitter) }
+
+func (p *suspender) scheduleWithJitter(lock *vertex, maxJitter time.Duration) {
 	s := &lock.suspension
 	s.timerNumber++
 	timerNumber := s.timerNumber
-	jitter := time.Duration(1 + p.env.options.Random.Int64N(int64(maxSweepJitter)))
+	jitter := time.Duration(1 + p.env.options.Random.Int64N(int64(maxJitter)))
 	p.env.schedule(max(s.pausedUntil-p.env.host.Now(), 0)+jitter, func() {
 		if s.timerNumber == timerNumber && lock.isContended() {
 			p.resumeOrSweep(lock)
@@ -100,9 +107,7 @@ func (p *suspender) resumeOrSweep(lock *vertex) {
 		s.pausedUntil = p.env.host.Now() + resumptionPostponement
 		p.scheduleResumption(lock)
 	case s.needsSweep || s.remainingAttempts > 0 || lock.budgets.fanOuts.getDelay(p.env.host.Now()) > 0:
-		s.remainingAttempts = max(s.remainingAttempts-1, 0)
-		p.sweeper.startSweep(lock)
-		p.scheduleResumption(lock)
+		p.startOrDelaySweep(lock)
 	case p.shouldPostponeProbe(lock):
 		s.postponementCount = min(s.postponementCount+1, maxPostponements)
 		s.pausedUntil = p.env.host.Now() + resumptionPostponement
@@ -111,6 +116,18 @@ func (p *suspender) resumeOrSweep(lock *vertex) {
 		s.isSuspended, s.postponementCount, lock.branchedReturnCount, lock.sharedFanOutCount = false, 0, 0, 0
 		p.probes.fanOut(lock, lock.makeProbe())
 	}
+}
+
+func (p *suspender) startOrDelaySweep(lock *vertex) {
+	s := &lock.suspension
+	if p.env.options.Scheduler.sweepCount >= maxRunningSweeps && s.sweepDelayCount < maxSweepDelays {
+		s.sweepDelayCount++
+		p.scheduleWithJitter(lock, maxSweepDelay)
+		return
+	}
+	s.remainingAttempts, s.sweepDelayCount = max(s.remainingAttempts-1, 0), 0
+	p.sweeper.startSweep(lock)
+	p.scheduleResumption(lock)
 }
 
 // shouldPostponeProbe exceeds maxPostponements only for a plan that has covered lock, and whose victims are still being resolved.

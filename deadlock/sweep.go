@@ -76,6 +76,7 @@ func (w *sweeper) startSweep(root *vertex) {
 		graph:           newSweptGraph(),
 	}
 	w.sweeps[s.id] = s
+	w.env.options.Scheduler.sweepCount++
 	s.scheduleCheck(minCheckInterval)
 	reporter := w.claims.newReporter(s.id)
 	reporter.locks = []*vertex{root}
@@ -217,6 +218,7 @@ func (s *sweep) timeOutRequests() {
 // The first root stays claimed, or its next sweep could take the same locks again before they have had their turn.
 func (s *sweep) yieldClaims() {
 	s.hasYieldedClaims = true
+	s.env.options.Scheduler.sweepCount--
 	for shard, locks := range s.graph.listShards {
 		locks = slices.DeleteFunc(locks, func(lock rankedLock) bool { return s.roots[0] == vertexID{shard, lock.number} })
 		s.env.send(shard, &sweepEnd{sweep: s.id, cooldown: s.getCooldown(), locks: locks})
@@ -283,6 +285,9 @@ func (s *sweep) cancel() { s.releaseLocks(s.sweeper.getMergeTimeout(s.id), false
 func (s *sweep) releaseLocks(cooldown time.Duration, isComplete bool) {
 	assertInvariant(s.isRunning(), "a sweep ends twice")
 	delete(s.sweeper.sweeps, s.id)
+	if !s.hasYieldedClaims {
+		s.env.options.Scheduler.sweepCount--
+	}
 	for shard, locks := range s.graph.listShards {
 		s.env.send(shard, &sweepEnd{sweep: s.id, cooldown: cooldown, locks: locks, isComplete: isComplete})
 	}

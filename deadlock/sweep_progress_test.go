@@ -88,6 +88,38 @@ func TestSweepYieldsItsClaimsWhileOneShardIsSilent(t *testing.T) {
 	require.True(t, s.isRunning() && s.isCollecting())
 }
 
+func TestLockDelaysItsSweepWhileOthersRun(t *testing.T) {
+	for name, expected := range map[string]struct {
+		endSweep           func(*sweep)
+		minDelay, maxDelay time.Duration
+	}{
+		"one ends":              {(*sweep).cancel, 0, maxSweepDelay},
+		"one yields its claims": {(*sweep).yieldClaims, 0, maxSweepDelay},
+		"none ends":             {func(*sweep) {}, maxSweepDelay, maxSweepDelays * maxSweepDelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			host, running := startScriptedSweep(t)
+			scheduler := running.env.options.Scheduler
+			running.offer.isPending = true // It then has no timeout.
+			scheduler.sweepCount = maxRunningSweeps
+			lock := &vertex{waits: []*waitState{{}}}
+			running.sweeper.claims.suspender.suspendProbes(lock)
+			host.runFor(2 * maxSweepDelay)
+			require.Positive(t, lock.suspension.sweepDelayCount)
+			require.Len(t, running.sweeper.sweeps, 1)
+
+			lock.budgets.reports.fullAt = host.now + time.Hour // Its report would need a lock table.
+			expected.endSweep(running)
+			start := host.now
+			for !lock.suspension.isClaimed && host.now-start < expected.maxDelay {
+				host.runFor(time.Millisecond)
+			}
+			require.True(t, lock.suspension.isClaimed)
+			require.Greater(t, host.now-start, expected.minDelay)
+		})
+	}
+}
+
 func TestSweepWithAnOldPlanAcceptsNoRoots(t *testing.T) {
 	host, s := startScriptedSweep(t)
 	s.reportLock(0, 1, 1)
