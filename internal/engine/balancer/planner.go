@@ -18,9 +18,9 @@ const (
 	maxCountMovingNodes = 20
 	yieldRoundCount     = 5
 	// relievedRoundCount is the duration of NodeLoad.wasRelieved. Steal time comes in bursts, and each would otherwise move the same shards twice.
-	relievedRoundCount = 50
-	// maxRoundOfferCount lets a node of a small cluster shed most of its leaders in about a second.
-	maxRoundOfferCount = 16
+	relievedRoundCount = 25
+	// maxRoundOfferCount lets a node of a small cluster shed most of its leaders in two rounds.
+	maxRoundOfferCount = 32
 	maxStolenShare     = 0.95
 )
 

@@ -114,8 +114,8 @@ func (p *persistence) allows(cause reason) bool {
 // A node takes at most maxRoundMoveCount shards in one round, and after the first only until they cost maxRoundCost.
 // A new leader has a cold cache, so a node that has just returned gets its load gradually.
 const (
-	maxRoundMoveCount = 8
-	maxRoundCost      = 0.05
+	maxRoundMoveCount = 12
+	maxRoundCost      = 0.1
 )
 
 // intake counts the shards that a node has taken in the current round.
