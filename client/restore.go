@@ -33,7 +33,7 @@ var ErrClusterInUse = errors.New("the cluster is not empty and idle")
 //
 // The cluster refuses transactions and snapshots until every shard has all its rows. That lasts through any
 // failure, until Restore is repeated with the same rows and the same source, which should be a checksum of them.
-// The call also fails, and must be repeated, if an override may have undone rows that it has loaded.
+// The call also fails, and must be repeated, if a recovery may have undone rows that it has loaded.
 // Concurrent calls with the same source cooperate, and canceling one does not fail the others.
 func (c *Client) Restore(ctx context.Context, source uint64, produce func(addRow func(key, value []byte) error) error) error {
 	err := restoreplan.Run(&restoreExecutor{ctx: ctx, client: c, produce: produce}, source)

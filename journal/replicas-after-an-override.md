@@ -10,7 +10,7 @@
 | Two recoveries from the same copies, or one with `--unsafe-lost-nodes` alone, repeated terms with other entries | The term rose by a fixed amount, and only if a loss was noticed |
 | A former member that was down removed the recovered voters | Its undone membership was newer than theirs |
 
-**Fix.** Every override that may undo a commit begins a [branch](../docs/replication.md#branches). Replicas compare branches and committed positions before they exchange cookies, and one that has diverged stays stopped.
+**Fix.** Every override that may undo a commit begins a [branch](recover.md). Replicas compare branches and committed positions before they exchange cookies, and one that has diverged stays stopped.
 An acknowledgment carries the term of its entry if that is an earlier one. Rows that no log produced get a position that no log has.
 
 **Rejected on paper.**

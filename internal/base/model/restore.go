@@ -50,6 +50,11 @@ func (s RestoreState) HasBegunToLoad(other RestoreState) bool {
 	return s == other.WithPhase(RestoreLoading) || s == other.WithPhase(RestoreEnded)
 }
 
+// IsBehind reports whether s precedes other, which is incomplete or zero.
+func (s RestoreState) IsBehind(other RestoreState) bool {
+	return s.Run < other.Run || s.Run == other.Run && s.Phase < other.Phase
+}
+
 // CanAdvanceTo reports whether next may directly follow s.
 func (s RestoreState) CanAdvanceTo(next RestoreState) bool {
 	switch {

@@ -8,7 +8,7 @@
 // Run trusts nothing else. After any unexpected reply it reads the decision again, and continues from
 // there, so it also completes the steps of a concurrent or interrupted caller.
 //
-// An override can set any shard back, to fewer rows or to an earlier state. A caller therefore ends a shard only
+// A recovery can set any shard back, to fewer rows or to an earlier state. A caller therefore ends a shard only
 // if it has sent all rows itself, under one history key, and it restores a lost decision from the other shards.
 package restoreplan
 
@@ -21,7 +21,7 @@ import (
 )
 
 // ErrUndone means that the caller must send its rows again.
-var ErrUndone = errors.New("an override may have undone loaded rows")
+var ErrUndone = errors.New("a recovery may have undone loaded rows")
 
 // Step asks the shards in [StartShard, EndShard) to advance to State. The zero State only reads theirs.
 type Step struct {
@@ -45,7 +45,7 @@ func (s Step) GetHistoryKey(shard model.ShardID) uint64 {
 type Reply struct {
 	State                model.RestoreState
 	HasRows, HasOpenTxns bool
-	// HistoryKey changes whenever an override may have undone commits of the shard. It is 0 from an earlier release.
+	// HistoryKey changes whenever a recovery may have undone commits of the shard. It is 0 from an earlier release.
 	HistoryKey uint64
 }
 
@@ -153,7 +153,7 @@ func (p *plan) followDecision() error {
 	if index := slices.IndexFunc(replies, p.isLoadingUndone); index >= 0 {
 		return p.resumeLoading(model.ShardID(index), replies[index])
 	}
-	// Another shard has a higher run only if the decision has changed since the read, or an override has undone it.
+	// Another shard has a higher run only if the decision has changed since the read, or a recovery has undone it.
 	lastRun := p.decision.Run
 	for _, reply := range replies {
 		lastRun = max(lastRun, reply.State.Run)
@@ -241,7 +241,7 @@ func (p *plan) loadShards() error {
 	} {
 		step.baseline = baseline
 		err := p.executor.RunStep(step)
-		// Run must not continue after an override, because the input may be readable only once.
+		// Run must not continue after a recovery, because the input may be readable only once.
 		if conflict := new(ConflictError); errors.As(err, &conflict) && conflict.Reply.State.Run <= loading.Run {
 			return fmt.Errorf("%w: shard %d did not take a step", ErrUndone, conflict.Shard)
 		} else if err != nil {
@@ -252,7 +252,7 @@ func (p *plan) loadShards() error {
 	return nil
 }
 
-// reserveUndoneShards reserves the shards that an override has set back to a state before the decision's run.
+// reserveUndoneShards reserves the shards that a recovery has set back to a state before the decision's run.
 func (p *plan) reserveUndoneShards(replies []Reply) error {
 	for shard := model.RestoreDecisionShard + 1; shard < p.shardCount; shard++ {
 		if replies[shard].State.Run >= p.decision.Run {

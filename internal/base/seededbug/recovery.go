@@ -2,6 +2,8 @@ package seededbug
 
 // Bugs of "edgechase recover".
 const (
-	ObeyOldGeneration Bug = "obey-old-generation" // P5: a recovered replica treats one of an earlier generation as a member
-	KeepUndoneLog     Bug = "keep-undone-log"     // P5: a replica joins a later generation with commits that it lacks
+	SealOnlySource       Bug = "seal-only-source"       // P5: the other survivors can still commit with a lost node that returns
+	HideLoss             Bug = "hide-loss"              // P5: a plan without a survivor of each quorum claims to lose nothing
+	ReclaimAfterRecovery Bug = "reclaim-after-recovery" // P6: a new generation restores locks that lost entries have ended
+	AbortForgottenCommit Bug = "abort-forgotten-commit" // P5: a recovered prepare aborts although its primary has committed it
 )

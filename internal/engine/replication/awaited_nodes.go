@@ -18,9 +18,7 @@ func (h *Host) logAwaitedNodes() {
 	}
 	var nodes []model.NodeID
 	for _, r := range h.replicas.open {
-		if r.phase == replicaQuerying && r.log.state.seal == 0 {
-			nodes = append(nodes, r.recovery.witnesses.listAwaitedNodes()...)
-		}
+		nodes = append(nodes, r.listAwaitedNodes()...)
 	}
 	if slices.Sort(nodes); len(nodes) > 0 {
 		h.env.context.Logger.Warn(`replicas wait for nodes that may have newer data; start those, or run "edgechase recover"`,

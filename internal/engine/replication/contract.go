@@ -7,6 +7,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
+	"github.com/edgechase/edgechase/internal/engine/recoveryplan"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
@@ -45,6 +46,10 @@ type StateMachine interface {
 	// calls Group.TransferLeadership once its locks are replicated. It may ignore the request.
 	// If isAvoided, it must not wait for the local disk, also in a handover that has already begun.
 	BeginHandover(target model.NodeID, isAvoided bool)
+	// EncodeGenerationStart returns the data of the first entry after a recovery. It must not use the rows.
+	EncodeGenerationStart(order *recoveryplan.Order) []byte
+	// DescribeState returns the state as it would be after the entries unapplied. It changes nothing.
+	DescribeState(unapplied [][]byte) recoveryplan.ShardState
 	// Close reports that this node no longer hosts the replica.
 	Close()
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/recoveryplan"
 	"github.com/edgechase/edgechase/internal/storage/memstore"
 )
 
@@ -61,6 +62,8 @@ func TestShardStopsAfterDataLossUntilThatIsAccepted(t *testing.T) {
 			c.requireStoppedForDataLoss()
 			c.restartAfter(keepDisk, test.affected...)
 			c.requireStoppedForDataLoss()
+			require.NotEqual(t, recoveryplan.LossNone, c.recoverAnyLoss().Loss)
+			c.requireReturn()
 		})
 	}
 }
@@ -72,6 +75,30 @@ func TestStoppedShardResumesWhenADiskIsRestored(t *testing.T) {
 	c.requireStoppedForDataLoss()
 	c.getNode(1).restartWithDisk(original)
 	c.requireConvergence()
+}
+
+func TestRecoveryKeepsTheCopyBesideTwoWipedReplicas(t *testing.T) {
+	c := newCheckpointedCluster(t, 3, 1)
+	c.requireConvergence()
+	original := c.shards[0]
+	c.restartAfter(wipeMachine, 1, 2)
+	c.recoverShards(recoveryplan.LossPossible)
+	c.requireAllCommits(original)
+	c.requireReturn()
+}
+
+func TestRecoveryAfterARollbackSupersedesTheWatermarks(t *testing.T) {
+	c := newSettledCluster(t, 1, 4, 1)
+	disks := c.cloneDisks()
+	for range 3 { // raises the term of the watermark
+		c.restartAfter(keepDisk, 1, 2, 3)
+		c.requireConvergence()
+		c.runFor(2 * time.Second)
+	}
+	c.restoreDisks(disks, 1, 2, 3)
+	c.requireStoppedForDataLoss()
+	c.recoverShards(recoveryplan.LossCertain)
+	c.requireReturn()
 }
 
 func TestWipedReplicaIsNoCopyUntilItHasCaughtUp(t *testing.T) {
@@ -132,6 +159,8 @@ func TestFormerMemberRevealsTheLossOfAMovedShard(t *testing.T) {
 		}
 	}
 	c.requireStoppedForDataLoss()
+	c.recoverShards(recoveryplan.LossTotal)
+	c.requireReturn()
 }
 
 func TestOutdatedRemovalDoesNotHideAWipedVoter(t *testing.T) {

@@ -72,7 +72,9 @@ type followerSet struct {
 
 	// leaseExpiry counts from the send time of a heartbeat, never from a response's arrival: a quorum was
 	// in this term at or after that time, so no later leader was elected before it.
-	leaseExpiry    time.Duration
+	leaseExpiry time.Duration
+	// renewalTime ends the wait of mayRenewLease.
+	renewalTime    time.Duration
 	hasNewResponse bool // a heartbeat response has arrived since the last flush
 	// previousCommitIndex is the commit index at the last tick. A follower that holds it is caught up.
 	previousCommitIndex uint64
@@ -127,13 +129,26 @@ func (s *followerSet) handleHeartbeatResponse(node model.NodeID, sendTime time.D
 		sender.damage, sender.copy = fields.Damage, fields.Copy
 		sender.health, sender.tokenIssuer = fields.Health, fields.TokenIssuer
 		s.hasNewResponse = true
-		if s.hasQuorum(s.log.membership.Voters, func(f *follower) bool { return f.acknowledgedSendTime >= sendTime }) {
+		if s.hasQuorum(s.log.membership.Voters, func(f *follower) bool { return f.acknowledgedSendTime >= sendTime }) && s.mayRenewLease(sendTime) {
 			s.extendLease(sendTime)
 		}
 	}
 	isAdmitted := s.env.tickCount >= sender.nextResponseTick
 	sender.nextResponseTick = s.env.tickCount + 1
 	return isAdmitted
+}
+
+// mayRenewLease makes a quorum that has been paused as a whole wait for the other members, for up to an election timeout.
+// An operator may have recovered the shard from one of those, which then ends this leadership.
+func (s *followerSet) mayRenewLease(sendTime time.Duration) bool {
+	timers := &s.env.cluster.Timers
+	if s.leaseExpiry == 0 || sendTime < s.leaseExpiry+3*timers.Election {
+		return true
+	}
+	if s.renewalTime < s.leaseExpiry {
+		s.renewalTime = sendTime + timers.Election
+	}
+	return sendTime >= s.renewalTime || s.selectNodes(s.log.membership.listMembers(), func(f *follower) bool { return f.acknowledgedSendTime < sendTime }) == nil
 }
 
 func (s *followerSet) getLeaseExpiry() time.Duration {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/replication/generation"
 	"github.com/edgechase/edgechase/internal/storage"
 )
@@ -33,7 +32,7 @@ func (s *slot) reconcileClaim(claim *historyClaim, committed *membership) claimR
 	isComparable := claim.IsBinding && s.getHistoryClaim().IsBinding && claim.ID.Cluster == s.state.history.Cluster &&
 		(claim.ID == s.state.history || own.IsRecovered() || other.IsRecovered())
 	switch {
-	case isComparable && own.Supersedes(other) && !seededbug.IsActive(seededbug.ObeyOldGeneration):
+	case isComparable && own.Supersedes(other):
 		return relationOutdated
 	case isComparable && other.Supersedes(own):
 		if !other.IsRecovered() && s.state.isForeignFingerprint(claim.Fingerprint) {
@@ -42,7 +41,7 @@ func (s *slot) reconcileClaim(claim *historyClaim, committed *membership) claimR
 		if !s.adoptGeneration(claim, committed) {
 			return relationUnadopted
 		}
-	case isComparable && !own.Equals(other) && !seededbug.IsActive(seededbug.ObeyOldGeneration):
+	case isComparable && !own.Equals(other):
 		return relationConflict
 	}
 	if s.reconcileHistory(claim, committed) || s.replica != nil && claim.HasEntries && s.replica.log.contradictsCommit(claim.Commit) {
@@ -79,7 +78,7 @@ func (s *slot) adoptGeneration(claim *historyClaim, committed *membership) (isAd
 	case next.IsRecovered() || next.IsUnverified:
 		r.restartRecovery()
 	}
-	if s.state.seal <= max(next.Number, minSeal) && (next.IsRecovered() || s.replica == nil) {
+	if s.state.seal == minSeal && s.replica == nil {
 		s.state.clearSeal()
 	}
 	s.state.history, s.state.newestMembership = claim.ID, *committed
@@ -89,10 +88,7 @@ func (s *slot) adoptGeneration(claim *historyClaim, committed *membership) (isAd
 
 func (s *slot) decideFate(claim *historyClaim) generation.Fate {
 	r, state := s.replica, &s.state
-	switch {
-	case r == nil || r.log.isEmpty() && !r.log.hasUnusableEntries:
-		return generation.FateKeep
-	case seededbug.IsActive(seededbug.KeepUndoneLog):
+	if r == nil || r.log.isEmpty() && !r.log.hasUnusableEntries {
 		return generation.FateKeep
 	}
 	fate := claim.Generation.DecideFate(&generation.Copy{
@@ -107,7 +103,9 @@ func (s *slot) decideFate(claim *historyClaim) generation.Fate {
 
 // setGeneration revokes all cookies, so that Raft messages and snapshots pass only between replicas of one generation.
 func (s *slot) setGeneration(next *generation.Generation) {
-	s.state.generation = *next
+	if s.state.generation = *next; next.IsRecovered() && s.state.seal <= next.Number {
+		s.state.clearSeal()
+	}
 	s.state.save()
 	if r := s.replica; r != nil {
 		r.peers.revokeCookies()
@@ -129,12 +127,14 @@ func (s *slot) sealReplica(seal uint64) {
 	s.state.sealSync = s.env.syncs.requestSync()
 }
 
-// isDisputedAtUpgrade reports whether a peer's membership would change unverified data whose log does not have it.
-// An --unsafe flag of an earlier release may have undone that membership, and left no record of it.
+// isDisputedAtUpgrade reports whether unverified data may not share its log with a peer. An --unsafe flag of an earlier
+// release may have undone a membership that this log lacks, and left no record of that.
 func (s *slot) isDisputedAtUpgrade(claim *historyClaim, committed *membership) bool {
 	r := s.replica
-	return r != nil && s.state.generation.IsUnverified && !r.log.isEmpty() && r.phase != replicaInstalling && claim.ID == s.state.history &&
-		committed.isNewerThan(&s.state.newestMembership) && !r.log.memory.hasPosition(committed.Position)
+	if r == nil || !s.state.generation.IsUnverified || r.log.isEmpty() || r.phase == replicaInstalling || claim.ID != s.state.history {
+		return false
+	}
+	return committed.isNewerThan(&s.state.newestMembership) && !r.log.memory.hasPosition(committed.Position) || r.log.mayOverwrite(claim.LastEntry)
 }
 
 // verifyGeneration requires the reports of all voters.

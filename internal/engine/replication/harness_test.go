@@ -47,6 +47,9 @@ type testCluster struct {
 	now    time.Duration
 	nodes  []*testNode
 	shards []*shardOracle
+	// oracles has that of each generation, from a shard's first recovery on.
+	oracles           map[oracleKey]*shardOracle
+	retiredWatermarks []model.Watermark
 
 	cutLinks        map[link]bool
 	networkDelay    time.Duration

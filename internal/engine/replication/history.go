@@ -12,7 +12,7 @@ import (
 // ErrHistoryConflict tells an operator what ReplicaStatus.ConflictingNodes means.
 var ErrHistoryConflict = errors.New("the nodes' data directories hold different histories, as after a start without the data volumes; " +
 	"nothing was overwritten; restart each node with its original data directory, " +
-	`or stop the nodes whose history you give up and run "edgechase recover"`)
+	"or stop the nodes whose history you give up and run edgechase recover")
 
 // historyID identifies one history of a shard. Terms and indexes are comparable only within one.
 // The zero value means that the replica has no history yet.
@@ -34,6 +34,7 @@ type historyClaim struct {
 	IsBinding bool
 	// Fingerprint is the sender's own.
 	Fingerprint upgradeFingerprint
+	LastEntry   entryDigest
 	Generation  generation.Generation
 	// HasEntries means that the sender has a replica with entries, the last committed one of which is at Commit.
 	HasEntries bool
@@ -56,7 +57,7 @@ func (s *slot) hasData() bool {
 }
 
 func (s *durableState) hasData() bool {
-	return !s.newestMembership.isInitial() || s.truncated != getInitialPosition()
+	return !s.newestMembership.isInitial() || s.truncated != getInitialPosition() || len(s.generation.Base) > 0
 }
 
 func (l *replicaLog) hasData() bool { return l.state.hasData() || !l.isEmpty() || l.hasUnusableEntries }
@@ -67,6 +68,7 @@ func (s *slot) getHistoryClaim() historyClaim {
 	}
 	if r := s.replica; r != nil {
 		claim.HasEntries, claim.Commit = !r.log.isEmpty(), r.log.getCommitPosition()
+		claim.LastEntry = r.log.digestLastEntry()
 	}
 	return claim
 }
@@ -209,6 +211,9 @@ func (s *slot) admitReport(sender *peer, message *report) bool {
 	relation := s.reconcileClaim(&message.History, &message.Membership)
 	isConflict := relation == relationConflict || relation == relationSame && message.IsConflict
 	s.recordConflict(sender, isConflict)
+	if relation == relationOutdated {
+		return message.Incarnation == 0 && !s.state.newestMembership.hasMember(sender.node)
+	}
 	isSame := message.History.ID == s.state.history && message.History.Generation.Equals(&s.state.generation)
 	return relation == relationSame && !isConflict && (message.Incarnation == 0 || isSame)
 }

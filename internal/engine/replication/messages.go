@@ -81,6 +81,8 @@ func codeHistoryClaim(c *codec.Codec, value *historyClaim) {
 	codec.Int(c, &value.Generation.HighestNode)
 	codec.Bool(c, &value.Generation.AcceptsLoss)
 	codec.Bool(c, &value.Generation.IsUnverified)
+	codePosition(c, &value.LastEntry.Position)
+	codec.Int(c, &value.LastEntry.Hash)
 	codec.Bool(c, &value.HasEntries)
 	codePosition(c, &value.Commit)
 }

@@ -32,6 +32,7 @@ type NodeHistory interface {
 	RaiseWatermark(mark model.Watermark)
 	// GetWatermark returns the highest such record for a result of computeWatermarkKey, or zero.
 	GetWatermark(shard model.ShardID, history uint64) model.Watermark
+	ListWatermarks() []model.Watermark
 }
 
 // isSuspended reports whether the node's replicas must neither join nor lead their groups.

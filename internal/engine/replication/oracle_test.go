@@ -90,6 +90,7 @@ func (m *testMachine) checkRow(key byte) (isReadable bool) {
 }
 
 func (m *testMachine) Apply(index uint64, data []byte) {
+	m.selectOracle()
 	var proposal testProposal
 	m.checkInvariant(codec.Unmarshal(bytes.TrimRight(data, "\x00"), &proposal) == nil, "corrupt entry")
 	state := &m.state
@@ -125,6 +126,7 @@ func (m *testMachine) RestoreState(state []byte) error {
 }
 
 func (m *testMachine) StartLeading(term uint64) {
+	m.selectOracle()
 	m.checkInvariant(m.leadership == nil, "StartLeading without StopLeading")
 	n := m.node
 	m.leadership = &observedTerm{term: term, openTime: n.convertToClusterTime(max(n.context.Now(), m.group.GetEarlierLeaseExpiry()))}
@@ -200,7 +202,7 @@ func (n *testNode) checkAdmissions() {
 	for _, r := range n.host.replicas.open {
 		shard := r.log.state.shard
 		previous := n.admittedReplicas[shard]
-		if r == previous || r.phase == replicaQuerying {
+		if r == previous || r.phase == replicaQuerying || r.log.state.generationSync != 0 {
 			continue
 		}
 		n.admittedReplicas[shard] = r

@@ -9,7 +9,7 @@ import (
 
 // ErrDataLost tells an operator what ReplicaStatus.IsDataLost means.
 var ErrDataLost = errors.New("too many replicas have lost committed data; restore their data directories, " +
-	`check that cluster.yaml is current, or run "edgechase recover"`)
+	"check that cluster.yaml is current, or run edgechase recover")
 
 // creationDelayTicks is how long all witnesses must have answered before a group starts empty. It lets
 // nodes that are missing from an old node list reconnect, and report that the shard already exists.
@@ -149,6 +149,9 @@ func (r *recovery) buildSurvey() *rejoin.Survey {
 	survey, state := r.witnesses.buildSurvey(), r.log.state
 	mark := r.env.history.GetWatermark(state.shard, state.computeWatermarkKey())
 	survey.Watermark, survey.IsCreated = rejoin.Position{Term: mark.Term, Index: mark.Index}, r.registry.Contains(state.shard)
+	if begun := &state.generation; begun.IsRecovered() && mark.Term < begun.FirstTerm { // Old disks of all voters can have adopted the generation.
+		survey.Watermark = rejoin.Position{Term: begun.FirstTerm}
+	}
 	return survey
 }
 

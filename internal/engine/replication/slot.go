@@ -88,12 +88,16 @@ func (s *slot) openReplica(entries []raftpb.Entry) error {
 		}
 		return err
 	}
+	return errors.Join(err, s.createReplica(&stored, entries, hasRows))
+}
+
+func (s *slot) createReplica(stored *checkpoint, entries []raftpb.Entry, hasRows bool) error {
 	s.replica = newReplica(replicaDependencies{
 		env: s.env, options: s.options, state: &s.state, retained: s.retained, rows: s.rows, history: s,
 		replicas: s.replicas, snapshots: s.snapshots, learnMembership: s.learnMembership,
 	})
 	s.replicas.open = append(s.replicas.open, s.replica)
-	return errors.Join(err, s.replica.open(&stored, entries, hasRows))
+	return s.replica.open(stored, entries, hasRows)
 }
 
 // destroyReplica removes the rows and entries of a former member, or of a superseded generation. The durable
@@ -144,8 +148,9 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 	if relation == relationOutdated {
 		s.announceGeneration(from)
 	}
-	// Without the report of a sealed voter, no restarted one continues its generation.
-	if !isConflict && (relation != relationSame || s.replica != nil && s.state.seal != 0) {
+	// Without the report of a sealed voter, no restarted one continues its generation. A later generation may only await its node.
+	isOutsider := relation == relationUnadopted && !message.Membership.hasMember(s.env.self)
+	if !isConflict && !isOutsider && (relation != relationSame || s.replica != nil && s.state.seal != 0) {
 		return
 	}
 	answer := report{
@@ -155,7 +160,7 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 		History:   s.getHistoryClaim(), ClusterHistory: s.env.history.GetCluster(), IsConflict: isConflict,
 		Watermark: s.env.history.GetWatermark(s.shard, computeWatermarkKey(message.History.ID, &message.History.Generation)),
 	}
-	if s.replica != nil && !isConflict {
+	if s.replica != nil && !isConflict && !isOutsider {
 		s.replica.answerQuery(from, message, &answer)
 	}
 	s.env.sendMessage(from, s.shard, &answer)

@@ -104,9 +104,7 @@ func buildStatus(r *replica) ReplicaStatus {
 		status.SnapshotNodes = followers.selectNodes(members.listMembers(), func(f *follower) bool { return f.isBehindLog })
 		status.SlowNodes = followers.selectNodes(members.Voters, (*follower).isSlow)
 	}
-	if r.phase == replicaQuerying && !status.IsSealed {
-		status.AwaitedNodes = r.recovery.witnesses.listAwaitedNodes()
-	}
+	status.AwaitedNodes = r.listAwaitedNodes()
 	return status
 }
 

@@ -75,8 +75,7 @@ func convertBranches(branches []storedBranch, lastTerm uint64) generation.Genera
 	result := generation.Generation{IsUnverified: true}
 	for _, used := range branches {
 		if used.term <= lastTerm || used.base != (storedPosition{}) {
-			result.Number, result.FirstTerm, result.Base = used.term, used.term, generation.TermEnds{generation.Position(used.base)}
-			result.Parent, result.ID = result.ID, result.ID+used.id
+			result.Number, result.ID, result.Base = used.term, result.ID+used.id, append(result.Base, generation.Position(used.base))
 		}
 	}
 	return result

@@ -31,7 +31,7 @@ func newGoldenMembership() membership {
 }
 
 func newGoldenGeneration() generation.Generation {
-	return generation.Generation{Number: 3, ID: 13, FirstTerm: 3, Base: generation.TermEnds{{Term: 2, Index: 250}}, IsUnverified: true}
+	return generation.Generation{Number: 3, ID: 13, Base: generation.TermEnds{{Term: 2, Index: 250}}, IsUnverified: true}
 }
 
 func decodeHex(t *testing.T, text string) []byte {
@@ -71,6 +71,7 @@ func TestStateMatchesGoldenBytes(t *testing.T) {
 	require.NoError(t, decodeState(decodeHex(t, goldenStateV5), 0, &decoded))
 	require.Equal(t, expected, decoded)
 
+	expected.generation.FirstTerm = 3
 	expected.generation.Parent, expected.generation.HighestNode, expected.generation.AcceptsLoss, expected.generation.IsUnverified = 11, 6, true, false
 	expected.seal, expected.candidates = 9, []model.NodeID{4}
 	goldenStateV6 := "06" + goldenStateV4[2:] + "00" + "01" + "02fa01" + goldenGeneration + "09" + "0104"
@@ -96,6 +97,7 @@ func TestCheckpointMatchesGoldenBytes(t *testing.T) {
 	require.NoError(t, decodeCheckpoint(decodeHex(t, goldenCheckpointV3), &decoded))
 	require.Equal(t, expected, decoded)
 
+	expected.generation.FirstTerm = 3
 	expected.generation.Parent, expected.generation.HighestNode, expected.generation.AcceptsLoss, expected.generation.IsUnverified = 11, 6, true, false
 	goldenCheckpointV4 := "04" + goldenCheckpointV2[2:] + "00" + goldenGeneration
 	require.NoError(t, decodeCheckpoint(decodeHex(t, goldenCheckpointV4), &decoded))

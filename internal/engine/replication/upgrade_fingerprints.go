@@ -62,3 +62,42 @@ func (r *replica) recordPeerFingerprints() {
 		}
 	}
 }
+
+// entryDigest identifies the last entry of a replica that has yet to meet the others after its upgrade. The zero value means none.
+type entryDigest struct {
+	Position position
+	// Hash is 0 if the entry is no longer in the log.
+	Hash uint64
+}
+
+func (l *replicaLog) digestEntry(at position) entryDigest {
+	if at.Index == l.memory.base.Index {
+		return entryDigest{Position: at}
+	}
+	return entryDigest{at, xxhash.Sum64(l.memory.getEntriesAfter(at.Index - 1)[0].Data) | 1}
+}
+
+// mayBeOfAnotherHistory is true for data with getLegacyHistory until the replica has recorded a peer's fingerprint.
+func (l *replicaLog) mayBeOfAnotherHistory() bool {
+	return l.state.history == getLegacyHistory() && l.state.generation.IsUnverified && len(l.state.fingerprints) <= 1 && !l.isEmpty()
+}
+
+func (l *replicaLog) digestLastEntry() entryDigest {
+	if !l.mayBeOfAnotherHistory() {
+		return entryDigest{}
+	}
+	return l.digestEntry(l.memory.getLastPosition())
+}
+
+// mayOverwrite reports whether Raft could replace the log that ends in other by this one, which does not prove to continue it.
+// The peer may only lag. The two cannot be told apart, so an operator must decide.
+func (l *replicaLog) mayOverwrite(other entryDigest) bool {
+	if other == (entryDigest{}) || !l.mayBeOfAnotherHistory() || isBehind(l.memory.getLastPosition(), other.Position) {
+		return false
+	}
+	if !l.memory.hasPosition(other.Position) {
+		return true
+	}
+	own := l.digestEntry(other.Position)
+	return own.Hash != other.Hash && own.Hash != 0 && other.Hash != 0
+}

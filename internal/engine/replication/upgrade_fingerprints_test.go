@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/engine/recoveryplan"
 	"github.com/edgechase/edgechase/internal/engine/replication/generation"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // runLegacyHistory runs a new history for duration and restartCount further terms.
@@ -34,6 +34,7 @@ func runLegacyHistory(t *testing.T, duration time.Duration, restartCount int) (h
 	c.runFor(10 * time.Millisecond)
 	for _, node := range c.nodes {
 		node.crash()
+		convertCheckpoint(t, node.disk, nil)
 		history.disks = append(history.disks, node.disk)
 	}
 	history.oracles = c.shards
@@ -71,17 +72,31 @@ func TestHistoriesWithoutAnIDConflict(t *testing.T) {
 	}
 }
 
-func TestShorterHistoryWithoutAnIDOverwritesNoCommit(t *testing.T) {
-	original, second := runLegacyHistory(t, 30*time.Second, 0), runLegacyHistory(t, time.Second, 1)
-	startUpgradedCluster(t, second, original.disks[0]).requireStoppedForDataLoss()
-}
-
 func TestMixOfHistoriesAtTheUpgradeIsRefused(t *testing.T) {
-	original, second := runLegacyHistory(t, 8*time.Second, 0), runLegacyHistory(t, 20*time.Second, 1)
-	c := startUpgradedCluster(t, second, original.disks[0])
-	local, remote := c.getNode(1).host.slots[0], c.getNode(2).host.slots[0]
-	isConflict := local.reconcileClaim(new(remote.getHistoryClaim()), &remote.state.newestMembership) != relationSame
-	knownissue.ExpectFailure(t, "Two histories from before format 3 can overwrite each other", func(t require.TestingT) {
-		require.True(t, isConflict)
-	})
+	for name, test := range map[string]struct {
+		originalDuration, secondDuration time.Duration
+		restartCount                     int
+	}{
+		"second is longer, with a higher term":  {8 * time.Second, 20 * time.Second, 1},
+		"second is longer, with the same term":  {8 * time.Second, 20 * time.Second, 0},
+		"second is shorter, with a higher term": {30 * time.Second, time.Second, 1},
+		"second is shorter, with the same term": {30 * time.Second, time.Second, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			original, second := runLegacyHistory(t, test.originalDuration, 0), runLegacyHistory(t, test.secondDuration, test.restartCount)
+			c := startUpgradedCluster(t, second, original.disks[0])
+			c.getNode(1).machines[0].oracle = original.oracles[0]
+			expected := c.getNode(1).getFirstStatus().LastIndex
+			c.runFor(10 * time.Second)
+			require.False(t, c.areAllShardsServing())
+			require.Equal(t, expected, c.getNode(1).getFirstStatus().LastIndex)
+			require.True(t, c.planRecovery().CanLoseCommits())
+
+			c.crashNodes(2, 3)
+			c.shards[0] = original.oracles[0]
+			c.recoverShards(recoveryplan.LossPossible)
+			c.requireAllCommits(original.oracles[0])
+			c.requireReturn()
+		})
+	}
 }

@@ -70,6 +70,8 @@ type route struct {
 	unwatchedAckCount int
 	epoch             uint64
 	openIndex         uint64
+	// generation is the highest of any view. The route never returns to an earlier one.
+	generation uint64
 	// answerTime is that of the last message from a leader with an open lock table, and pingTime that of the last query of PingLeader.
 	answerTime, pingTime time.Duration
 	// earlierLeaseExpiry is when the leaders of lower epochs have stopped serving. Until then the route must not
@@ -226,6 +228,7 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 	if !r.isHeld(info) {
 		route.removePendingQuery(from)
 	}
+	info = route.filterGeneration(info)
 	if len(info.Replicas) > 0 && info.Term >= route.replicaTerm {
 		route.replicas = append(route.replicas[:0], info.Replicas...)
 		route.replicaTerm = info.Term
@@ -268,6 +271,17 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 	case info.OpenIndex == route.openIndex:
 		r.recordAnswer(info.Shard, !info.IsOpening)
 	}
+}
+
+// filterGeneration ends the route at a later generation. It returns a view of an earlier one as that of a node without a replica.
+func (r *route) filterGeneration(info *wire.LeaderInfo) *wire.LeaderInfo {
+	switch {
+	case info.Generation > r.generation:
+		r.generation, r.isReady, r.epoch, r.openIndex, r.replicaTerm = info.Generation, false, 0, 0, 0
+	case info.Generation < r.generation && len(info.Replicas) > 0:
+		return &wire.LeaderInfo{Shard: info.Shard, Time: info.Time}
+	}
+	return info
 }
 
 // HandleLinkReset allows the queries to peer, which may have been lost, to be repeated.

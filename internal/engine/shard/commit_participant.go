@@ -270,7 +270,7 @@ func (p *commitParticipant) queryDecision(txn *transaction) {
 		p.queriedTxns = slices.Grow(p.queriedTxns, len(p.queriedTxns))
 	}
 	txn.State.hasDecisionQuery, p.queriedTxns = true, append(p.queriedTxns, txn)
-	p.env.router.Send(txn.State.primary, &wire.DecisionQuery{Txn: txn.ID, Shard: p.env.shard})
+	p.env.router.Send(txn.State.primary, &wire.DecisionQuery{Txn: txn.ID, Shard: p.env.shard, IsAfterLoss: p.state.generation.mayHaveLostEnd(txn.State.token)})
 }
 
 func isAwaitingDecision(txn *transaction) bool {

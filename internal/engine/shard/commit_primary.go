@@ -111,8 +111,11 @@ func (p *commitPrimary) handleDecisionQuery(query *wire.DecisionQuery) {
 	case !isCommitted && !hasNoLocks && !isVictim && !hasOtherPrimary:
 		p.txns.held.holdMessage(id, makeOwnMessage(p.env.context, p.env.shard, query))
 	case isCommitted || p.ensureRefusal(id, func() { p.handleDecisionQuery(query) }):
-		p.reclaims.closeTxn(id)
-		p.env.router.Send(query.Shard, &wire.Decision{Txn: id, Shard: p.env.shard, IsCommitted: isCommitted})
+		if p.reclaims.closeTxn(id); query.IsAfterLoss && decision == nil {
+			p.answerAfterLoss(*query)
+		} else {
+			p.env.router.Send(query.Shard, &wire.Decision{Txn: id, Shard: p.env.shard, IsCommitted: isCommitted})
+		}
 	}
 }
 

@@ -79,6 +79,9 @@ func (r *replica) finishOpening() {
 		r.context.ObserveTimestamp(r.state.clockBound + model.Timestamp(minOpeningDuration)) // See readVoter.isClockCovered.
 		r.table.intents.settleIntents()
 		r.table.claims.period.start(finished.previous)
+		if r.state.generation.refusesClaimsOf(finished.previous.number) {
+			r.table.claims.period.refuseClaims()
+		}
 		for _, txn := range r.table.txns.list { // After its decision, a recovered prepare would otherwise count as a lost lock.
 			r.table.claims.period.closeTxn(txn.ID)
 		}

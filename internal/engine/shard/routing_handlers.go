@@ -31,7 +31,7 @@ func (s *Set) getLeaderInfo(shard model.ShardID) wire.LeaderInfo {
 		return info
 	}
 	info.Leader, info.Term = r.group.GetLeader()
-	info.Replicas = r.group.GetReplicaNodes()
+	info.Replicas, info.Generation = r.group.GetReplicaNodes(), r.group.GetGeneration()
 	if isAwaitingLease := r.isAwaitingLease(); isAwaitingLease || r.isServing() {
 		info.Epoch, info.OpenIndex, info.IsOpening = r.table.epoch, r.table.openIndex, isAwaitingLease
 	} else if r.opening != nil {

@@ -53,6 +53,7 @@ func (r *replica) SaveState() []byte {
 		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetLeaseExtension, model.TxnID{},
 			&stored.LeaseExtensionBody{Extension: r.state.leaseExtension})
 	}
+	batch = r.appendGeneration(batch)
 	for _, part := range r.state.handoverParts {
 		appendBody(stored.KeepHandoverPart, model.TxnID{}, part)
 	}

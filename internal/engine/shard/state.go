@@ -24,6 +24,7 @@ type replicatedState struct {
 	retention     stored.Retention
 	// epoch is that of the last lock table that may have opened, or 0.
 	epoch        uint64
+	generation   generationTerms
 	restrictions restrictionSet
 	refusals     refusalSet
 	witnesses    stored.Witnesses

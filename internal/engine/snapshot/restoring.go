@@ -38,7 +38,7 @@ func (d *Driver) Restore(shard model.ShardID, request wire.RestoreRequest, done 
 }
 
 // checkReservations tells done whether model.RestoreDecisionShard may advance to loading. Another shard
-// that has begun to load proves an earlier decision to load, which an override has undone.
+// that has begun to load proves an earlier decision to load, which a recovery has undone.
 func (d *Driver) checkReservations(loading model.RestoreState, done func(status wire.CallStatus, isAllowed bool)) {
 	wasDecided := false
 	d.checkOtherShards(func(reply *wire.CallReply) bool {
@@ -49,7 +49,7 @@ func (d *Driver) checkReservations(loading model.RestoreState, done func(status 
 
 // checkDecision tells done whether another shard may advance to next. It first proposes a cancellation
 // as the decision, because no shard may serve again while its run can still begin to load.
-// After the decision to load, a shard that an override has set back may repeat each step.
+// After the decision to load, a shard that a recovery has set back may repeat each step.
 func (d *Driver) checkDecision(next model.RestoreState, done func(status wire.CallStatus, isAllowed bool)) {
 	var request wire.RestoreRequest
 	if next.Phase == model.RestoreCanceled {
@@ -61,7 +61,7 @@ func (d *Driver) checkDecision(next model.RestoreState, done func(status wire.Ca
 }
 
 // checkLoading tells done whether all shards have begun to load, so that one may advance to ended.
-// Only an override makes that false again, so it is remembered: otherwise the steps of a restore would read each shard once per shard.
+// Only a recovery makes that false again, so it is remembered: otherwise the steps of a restore would read each shard once per shard.
 func (d *Driver) checkLoading(ended model.RestoreState, done func(status wire.CallStatus, isAllowed bool)) {
 	loading := ended.WithPhase(model.RestoreLoading)
 	d.checkDecision(ended, func(status wire.CallStatus, isAllowed bool) {

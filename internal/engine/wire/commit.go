@@ -152,6 +152,8 @@ func (m *DecisionAck) Code(c *codec.Codec) {
 type DecisionQuery struct {
 	Txn   model.TxnID
 	Shard model.ShardID
+	// IsAfterLoss means that the sender may have acknowledged the decision before a recovery that lost commits.
+	IsAfterLoss bool
 }
 
 // Kind implements Message.
@@ -161,6 +163,7 @@ func (*DecisionQuery) Kind() Kind { return KindDecisionQuery }
 func (m *DecisionQuery) Code(c *codec.Codec) {
 	m.Txn.Code(c)
 	codec.Int(c, &m.Shard)
+	codec.Bool(c, &m.IsAfterLoss)
 }
 
 // OutcomeQuery asks a shard whether it committed a transaction as its primary. The shard

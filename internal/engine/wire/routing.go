@@ -60,6 +60,8 @@ type LeaderInfo struct {
 	Dimension       uint8
 	// ClusterHistory is that of the sender, or 0 if it is unknown. The other fields are meaningless in another history.
 	ClusterHistory uint64
+	// Generation is that of the sender's replica, or 0. Terms, epochs and indexes are comparable only within one.
+	Generation uint64
 	// Time orders the views of one sender, which use several lanes.
 	Time model.Timestamp
 }
@@ -80,6 +82,7 @@ func (m *LeaderInfo) Code(c *codec.Codec) {
 	codec.Bool(c, &m.NeedsForwarding)
 	codec.Int(c, &m.Dimension)
 	codec.Fixed64(c, &m.ClusterHistory)
+	codec.Int(c, &m.Generation)
 	codec.Fixed64(c, &m.Time)
 }
 

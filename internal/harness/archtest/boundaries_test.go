@@ -19,7 +19,7 @@ var deterministicPackages = []string{
 	"./internal/engine/loop", "./internal/base/model", "./internal/engine/replication", "./internal/engine/liveness", "./internal/engine/routing", "./internal/engine/shard",
 	"./internal/engine/health", "./internal/engine/balancer", "./internal/engine/shard/stored", "./internal/storage", "./internal/storage/diskshare",
 	"./internal/base/begincredit", "./internal/base/timers", "./internal/engine/wire", "./internal/engine/replication/raftnode",
-	"./internal/engine/replication/retention", "./internal/engine/replication/replicacopy", "./internal/engine/replication/generation", "./internal/engine/requestrecord", "./internal/engine/unary", "./internal/engine/waitstats",
+	"./internal/engine/replication/retention", "./internal/engine/replication/replicacopy", "./internal/engine/replication/generation", "./internal/engine/recoveryplan", "./internal/engine/requestrecord", "./internal/engine/unary", "./internal/engine/waitstats",
 	"./internal/engine/replication/rejoin",
 }
 

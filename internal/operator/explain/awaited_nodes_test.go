@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,4 +27,15 @@ func TestStatusAdvisesRecoverForASealedReplica(t *testing.T) {
 	}}}})
 	require.Len(t, status.Problems, 1)
 	require.Contains(t, status.Problems[0], "edgechase recover")
+}
+
+func TestStatusAdvisesRecoverOnlyForAnOutageWithSilentNodes(t *testing.T) {
+	results := []nodeResult[admin.NodeReport]{{node: 1}, {node: 2, err: io.EOF}, {node: 3, err: io.EOF}}
+	var status Status
+	status.addAwaitedNodes(results)
+	require.Empty(t, status.Problems)
+	status.UnavailableShards = []model.ShardID{0}
+	status.addAwaitedNodes(results)
+	require.Len(t, status.Problems, 1)
+	require.Contains(t, status.Problems[0], "edgechase recover --lost-nodes 2,3 --dry-run")
 }

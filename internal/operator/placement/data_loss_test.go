@@ -55,6 +55,10 @@ func TestWipedMajorityContinuesFromTheSurvivorOnlyWithTheFlag(t *testing.T) {
 	f.waitForStatus(f.operatorConfigPath, areAllShardsStopped)
 	_, err := store.Begin(client.TxnOptions{}).GetMany(t.Context(), listShardKeys())
 	require.ErrorIs(t, err, client.ErrUnavailable)
+
+	f.acceptDataLoss()
+	f.operate("wait")
+	f.requireValue(f.connectTo(1), "kept")
 }
 
 func TestWipedClusterStartsEmptyOnlyWithTheFlag(t *testing.T) {
@@ -65,6 +69,10 @@ func TestWipedClusterStartsEmptyOnlyWithTheFlag(t *testing.T) {
 	}
 	require.NoError(t, f.StartNodes(1, 2, 3))
 	f.waitForStatus(f.operatorConfigPath, areAllShardsStopped)
+
+	f.acceptDataLoss()
+	f.operate("wait")
+	f.requireValue(f.connectTo(1), "")
 }
 
 func TestRemovedInitialNodesDoNotRecreateTheClusterFromItsFirstConfiguration(t *testing.T) {

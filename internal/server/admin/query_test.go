@@ -35,6 +35,7 @@ func TestQueriesAreAuthorizedAndValidated(t *testing.T) {
 		{operatorTLS, "POST", "v1/transactions/cancel", txn, "", http.StatusOK},
 		{monitorTLS, "POST", "v1/transactions/cancel", txn, "", http.StatusForbidden},
 		{monitorTLS, "POST", "v1/placement/move", "{}", "", http.StatusForbidden},
+		{monitorTLS, "POST", "v1/recovery", "{}", "", http.StatusForbidden},
 		{monitorTLS, "POST", "v1/placement/nodes", "{}", "", http.StatusForbidden},
 		{monitorTLS, "POST", "v1/transactions/describe", "[]", "", http.StatusOK},
 		{anonymousTLS, "POST", "v1/transactions/describe", "[]", "", http.StatusForbidden},

@@ -148,6 +148,7 @@ func (s *Server) listCommandHandlers() map[string]http.Handler {
 		"POST " + clusterVersionPath: serveQuery(s.raiseClusterVersion),
 		"POST " + createShardsPath:   serveQuery(s.createShards),
 		"POST " + moveShardPath:      serveQuery(s.moveShard),
+		"POST " + recoveryPath:       serveQuery(s.handleRecovery),
 		"POST " + nodeListPath:       serveQuery(s.saveNodeList),
 	}
 }

@@ -54,7 +54,8 @@ type Generation struct {
 	ID, Parent uint64
 	// FirstTerm is above all terms of Parent that were known.
 	FirstTerm uint64
-	// Base is the log that the generation continues. After Verify, it is the position of the membership at that time.
+	// Base is the log that the generation continues. In data of an earlier release, it has the last commit
+	// before each --unsafe flag and, after Verify, the position of the membership at that time.
 	Base TermEnds
 	// HighestNode is the highest ID in the node list of the recovery. It has not accounted for a copy on any later node.
 	HighestNode model.NodeID
@@ -111,29 +112,28 @@ const (
 // DecideFate requires that g supersedes the generation of old.
 func (g *Generation) DecideFate(old *Copy) Fate {
 	isParent := g.Parent == old.Generation.ID
-	if !g.IsRecovered() && !g.IsUnverified {
-		return g.decideFateAtUpgrade(old, isParent)
-	}
-	// The terms of unverified data may repeat with other entries.
-	isComparable := isParent && g.IsUnverified == old.Generation.IsUnverified && old.Log.GetLast().Term < g.FirstTerm
 	switch {
-	case isComparable && old.Log.FindCommon(g.Base).Index >= old.Commit.Index:
+	case g.IsUnverified && g.continuesEarlierBranch(old), !g.IsUnverified && !g.IsRecovered() && isParent && g.hasAgreedWith(old):
 		return FateKeep
-	case old.Node > g.HighestNode, isParent && !g.AcceptsLoss && IsBehind(g.Base.GetLast(), old.Commit):
+	case !g.IsRecovered(), old.Node > g.HighestNode:
+		return FateSeal
+	case isParent && !old.Generation.IsUnverified && old.Log.GetLast().Term < g.FirstTerm && old.Log.FindCommon(g.Base).Index >= old.Commit.Index:
+		return FateKeep // The terms of unverified data may repeat with other entries.
+	case isParent && !g.AcceptsLoss && IsBehind(g.Base.GetLast(), old.Commit):
 		return FateSeal
 	default:
 		return FateReplace
 	}
 }
 
-// decideFateAtUpgrade relies on the agreement of all voters: no membership can have followed theirs, unless it was undone.
-func (g *Generation) decideFateAtUpgrade(old *Copy, isParent bool) Fate {
-	switch agreed := g.Base.GetLast(); {
-	case isParent && (old.Membership == agreed || IsBehind(old.Membership, agreed) && old.Log.FindCommon(g.Base) == agreed):
-		return FateKeep
-	case IsBehind(old.Membership, agreed):
-		return FateReplace
-	default:
-		return FateSeal
-	}
+// continuesEarlierBranch reports whether the first --unsafe flag that old has missed has undone none of its commits.
+func (g *Generation) continuesEarlierBranch(old *Copy) bool {
+	index := slices.IndexFunc(g.Base, func(base Position) bool { return base.Term >= old.Generation.Number })
+	return index >= 0 && old.Log.GetLast().Term <= g.Base[index].Term && old.Commit.Index <= g.Base[index].Index
+}
+
+// hasAgreedWith reports whether old has the membership on which all voters have agreed in Verify, and no later one.
+func (g *Generation) hasAgreedWith(old *Copy) bool {
+	agreed := g.Base.GetLast()
+	return old.Membership == agreed || IsBehind(old.Membership, agreed) && old.Log.FindCommon(g.Base) == agreed
 }
