@@ -5,7 +5,18 @@ row rebases, a record of the last flags and a permit file guarded the results, a
 
 **Chosen.** A pure plan from one survey, a durable seal on all survivors, and one order to one replica ([docs/recovery.md](../docs/recovery.md)).
 
-SIZES
+| Lines without tests | Deleted | Added |
+|---|---|---|
+| `replication`, 8,835 before | 609, with the generations already in place | 256 for seals, orders and reports |
+| `replication/generation` | | 139 |
+| `recoveryplan` | | 778 |
+| `server/node` | 119 | |
+| All product code | 1,333 | 2,320 |
+
+So `replication` is 4% smaller, and the product 1,000 lines larger. The choice of a copy is now a pure function, and the command does what no flag did: it prints the loss, and covers prepares and restores.
+
+**Evidence.** `generations.pml` passes with two overlapping runs (17 million states before the rule for two voters). 1,200 simulated runs with lost nodes passed all oracles and `verify`, before demotion was added.
+On six processes under the `ledger` load, the command took 3.3 s after two kills and one return, and after the loss of a node beside a demoted one; `verify` passed. Beside two paused nodes it takes 8 s, because the first survey waits 5 s for them.
 
 ## Options
 

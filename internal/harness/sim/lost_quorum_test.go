@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/recoveryplan"
 )
 
-var recoverySeedCount = flag.Uint64("recovery-seeds", 12, "number of seeds of TestRandomRunsWithRecoveries")
+var recoverySeedCount = flag.Uint64("recovery-seeds", 24, "number of seeds of TestRandomRunsWithRecoveries")
 
 // recoverFromNode3 loses the other replicas of shard 0, and accepts the loss. It returns a function that starts them again.
 func (s *script) recoverFromNode3(reconnectNode3 func()) (plan *recoveryplan.Plan, restart func()) {
@@ -87,6 +88,8 @@ func runWithRecoveries(seed uint64, options Options) Result {
 
 func TestRandomRunsWithRecoveries(t *testing.T) {
 	t.Parallel()
+	var appliedCount atomic.Uint64
+	t.Cleanup(func() { require.NotZero(t, appliedCount.Load(), "no run has applied a plan") })
 	for seed := range *recoverySeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -97,6 +100,7 @@ func TestRandomRunsWithRecoveries(t *testing.T) {
 			result := runWithRecoveries(seed, options)
 			t.Logf("%d plans applied, %d abandoned, %d refused",
 				result.Coverage[counterRecoveries], result.Coverage[counterAbandonedRecoveries], result.Coverage[counterRefusedRecoveries])
+			appliedCount.Add(result.Coverage[counterRecoveries])
 			checkRandomRun(t, result.Err())
 		})
 	}

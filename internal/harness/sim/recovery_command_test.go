@@ -13,10 +13,10 @@ import (
 // recoveryPollInterval bounds the wait for a node's report.
 const recoveryPollInterval = 100 * time.Millisecond
 
-var (
-	counterRecoveries          = declareCounter("recover: a plan was applied")
-	counterAbandonedRecoveries = declareCounter("recover: a run was abandoned or overtaken")
-	counterRefusedRecoveries   = declareCounter("recover: a plan that can lose commits was refused")
+const (
+	counterRecoveries          Counter = "recover: a plan was applied"
+	counterAbandonedRecoveries Counter = "recover: a run was abandoned or overtaken"
+	counterRefusedRecoveries   Counter = "recover: a plan that can lose commits was refused"
 )
 
 // recoveryCommand is one run of "edgechase recover".
