@@ -51,12 +51,19 @@ With 1 s between faults, some kills lost up to 31%, with and without hot rows. T
 four of its five shards close at once. The fifth had staged commits, and closed 1.85 s later. The wait is for votes and commits that
 each cross the slow link, from shards that can be moving themselves. One or two of eight seeds show it, before and after that change.
 
-It is not fixed. The test's bound of 1 s for the three seconds after the move is now an expected failure, and it also checks the three after those.
-Commit d73028fe had shifted that interval by a second instead, which hid the delay, and is undone.
+Commit d73028fe had shifted the test's interval by a second, which hid the delay, and is undone.
+
+**A leader now stages nothing while its heartbeats take two of their periods,** which it knows about 0.5 s after the slowdown, and so before it is avoided.
+The longest cycle in the three seconds after the move, whose bound is 1 s:
 
 | Option | Result |
 |---|---|
+| No change | 0.56-1.97 s in 24 seeds, two of them over the bound |
+| No staging at all, to confirm the cause | 0.55-0.81 s in 12 seeds |
+| **No staging while heartbeats are slow** | 0.57-0.77 s in 24 seeds. The price: a cluster with round trips above about 150 ms stages only if its `timers.heartbeat` is longer. |
+| The same rule for the latency of log entries | Not tried. A saturated disk would then also stop a hot row. |
+| Compare with the usual round trip | A slow node's own estimate of that is slow too. |
 | Abort the staged commits | It would end transactions that are only slow. |
-| Do not stage at long round trips | It would give up their gain where it is largest. |
-| Do not stage once the node's score is over its limit | Not tried. The score rises only a few ticks before the node is avoided. |
-| An image that carries staged commits and their readers | The likely fix. Not built. |
+| An image that carries staged commits and their readers | Not built. It would also cover a move for a slow disk. |
+
+A cycle that spans the move itself still took up to 2.35 s, and over 2 s in 3 of those seeds, against 4 before.

@@ -28,6 +28,7 @@ type earlyReleaser struct {
 	stager   *commitStager
 	tokens   *tokenLogger
 	sums     *sumProposer
+	lease    *leaseExtender
 }
 
 // proposeCommit proposes the stored.Commit command of txn, and releases its locks if others wait for one.
@@ -48,10 +49,10 @@ func (r *earlyReleaser) proposeCommit(txn *transaction, body *stored.CommitBody,
 }
 
 // stageCommit releases the locks of an idle transaction that cannot propose its writes yet, if others wait for one.
-// An increment has no value to stage.
+// An increment has no value to stage. A slow leader stages nothing, because its move would have to wait for the votes (P3).
 func (r *earlyReleaser) stageCommit(txn *transaction, request *wire.CommitRequest) {
 	if r.canRelease(txn) && !slices.ContainsFunc(request.Writes, func(write wire.RowWrite) bool { return write.IsIncrement }) &&
-		r.stager.hasSpace() && slices.ContainsFunc(txn.Grants, (*lockRequest).HasWaiters) &&
+		r.stager.hasSpace() && !r.lease.isQuorumSlow() && slices.ContainsFunc(txn.Grants, (*lockRequest).HasWaiters) &&
 		!txn.State.predecessors.contains((*stagedCommit).isLost) {
 		txn.State.stageCommit()
 		r.stager.addCommit(txn.Share(), request)

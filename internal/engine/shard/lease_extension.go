@@ -38,6 +38,11 @@ type leaseExtender struct {
 	heartbeatDelay time.Duration
 }
 
+// isQuorumSlow reports whether heartbeats take two of their periods, which is far beyond the round trip that the timers are set for.
+func (e *leaseExtender) isQuorumSlow() bool {
+	return e.heartbeatDelay >= 2*e.env.cluster.Timers.Heartbeat
+}
+
 // getExpiry returns the time until which no other table of the shard can open, or 0.
 func (e *leaseExtender) getExpiry() time.Duration {
 	return addLeaseExtension(e.group.GetLeaseExpiry(), min(e.state.leaseExtension, e.proposed))

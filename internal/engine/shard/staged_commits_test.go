@@ -123,6 +123,17 @@ func TestStagingStopsAtItsLimit(t *testing.T) {
 	h.requireHolder(holder)
 }
 
+func TestLeaderWithSlowHeartbeatsStagesNothing(t *testing.T) {
+	h := newProtocolHarness(t)
+	lease := h.replica.table.lease
+	lease.heartbeatDelay = lease.env.cluster.Timers.Heartbeat
+	holder := h.passRow(h.lockRow(), "first", wire.StagingOnly)
+	require.NotNil(t, holder)
+	lease.heartbeatDelay *= 2
+	require.Nil(t, h.passRow(holder, "second", wire.StagingOnly))
+	h.requireHolder(holder)
+}
+
 func TestHandoverWaitsForStagedCommits(t *testing.T) {
 	h := newProtocolHarness(t)
 	first, second, holder := h.stageTwoCommits()

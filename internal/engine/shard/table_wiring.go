@@ -25,7 +25,7 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 	t.votes = &readVoter{env: env, epoch: epoch, state: &r.state, commits: t.commits, proposer: t.proposer, generations: map[model.TxnID]uint8{}}
 	t.stager = &commitStager{env: env, txns: txns}
 	tokens := &tokenLogger{epoch: epoch, ended: &r.state.endedTokens, proposer: t.proposer}
-	early := &earlyReleaser{env: env, locks: locks, detector: t.detector, proposer: t.proposer, commits: t.commits, stager: t.stager, tokens: tokens}
+	early := &earlyReleaser{env: env, locks: locks, detector: t.detector, proposer: t.proposer, commits: t.commits, stager: t.stager, tokens: tokens, lease: t.lease}
 	t.replier = &lockReplier{
 		env: env, group: r.group, rows: r.rows, links: set.options.Links, commits: t.commits, stager: t.stager,
 		conflicts: map[model.TxnID]*stored.Conflict{},

@@ -53,7 +53,7 @@ func (r *slowNodeRun) measureLongestCycle(t *testing.T, duration time.Duration) 
 }
 
 // The new leaders need the slow node for their quorums, but lock requests, probes and pins no longer wait for it.
-// The move takes three and a half of its round trips, after a wait for staged commits, whose other shards can be moving too.
+// The move takes three and a half of its round trips.
 // A cycle that spans it can still be late.
 func TestSlowLeaderMovesBesideADeadReplica(t *testing.T) {
 	t.Parallel()
@@ -75,11 +75,6 @@ func TestSlowLeaderMovesBesideADeadReplica(t *testing.T) {
 			longestAfterMove := r.measureLongestCycle(t, history.AvoidanceTime)
 			require.Less(t, r.measureLongestCycle(t, history.AvoidanceTime), config.MaxBreakTime/2)
 			require.Empty(t, r.violations)
-			if name == "round trip" {
-				knownissue.ExpectIntermittentFailure(t, "staged commits delay the move of a slow leader", func(t require.TestingT) {
-					require.Less(t, longestAfterMove, config.MaxBreakTime/2)
-				})
-			}
 			require.Less(t, longestAfterMove, config.MaxBreakTime/2)
 			knownissue.ExpectIntermittentFailure(t, "a cycle that spans the move of a slow leader is late", func(t require.TestingT) {
 				require.Less(t, longestDuringMove, config.MaxBreakTime)
