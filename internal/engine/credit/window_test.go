@@ -155,3 +155,10 @@ func TestWaitForACoreDoesNotShrinkAWindow(t *testing.T) {
 	require.Less(t, runStarvedReceiver(0), idleWindowBytes/8)
 	require.Equal(t, idleWindowBytes, runStarvedReceiver(5*time.Millisecond))
 }
+
+func TestJitterOfAnIdleLinkDoesNotCollapseItsWindow(t *testing.T) {
+	for _, meanJitter := range []time.Duration{20 * time.Millisecond, 40 * time.Millisecond} {
+		r := bottleneck{senderCount: 1, bytesPerSecond: 125 << 20, valueBytes: 1000, latency: time.Millisecond, meanJitter: meanJitter}.run()
+		require.Greater(t, float64(r.servedBytes[0])/measuredDuration.Seconds(), float64(1<<20), "jitter %v", meanJitter)
+	}
+}
