@@ -113,7 +113,7 @@ A cursor instead takes a window of pointers, sorts them by offset, and reads one
 
 ## What stands in the way
 
-- **A scan is limited by operations.** At 3,000 a second, 14 rows per read are about 45,000 rows/s, and each doubling needs twice the window. Copies and backups should therefore transfer files.
+- **A scan is limited by operations.** At 3,000 a second, 14 rows per read are about 45,000 rows/s, and each doubling needs twice the window. Copies and backups therefore [read files](file-copies.md).
   Tables and value files each belong to one shard, and a view pins both. But a value file's checksums start from its number, which the registry takes to be unique in the store; and Pebble ingests only tables without sequence numbers.
 - **A new leader has no index for 0.6 s per million rows,** one shard at a time, and its first misses also load block indexes. On 3,000 operations a second, the first 4 s of a cold shard saturate the disk.
   Under a saturating load it takes three to eight times as long, mostly waiting for the locks of the block cache. Followers could keep the index for 10 bytes per row.

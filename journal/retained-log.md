@@ -48,7 +48,7 @@ The later build also has the [lag budget](lag-budget.md), and other changes of t
 
 ## What remains
 
-- A copy still reads rows in key order and sends one chunk at a time, and the death of its sender begins it again.
+- The death of its sender begins a copy again. [File copies](file-copies.md) have replaced the copy in key order.
 - A crash during the replay after a repair costs another copy.
 - Writes that exceed the shard's size and 1 GiB during one copy waste it. Nothing slows them any more.
 - Retained files are not scrubbed. Damage shows when they are read, and costs a copy.
