@@ -54,4 +54,5 @@ Only one replica knows that order, so its failure restarts the shard. After two 
 ## A credit window under jitter
 
 A learner's window had once been seen below 1 KB. A round trusts its best sample, but a small window has only one, so jitter shrinks it further: with a mean jitter of 40 ms, an idle link carried 34 KiB/s.
-A window of small values now shrinks for its link only after eight late samples. That link then carries over 1 MiB/s, and the p99 queue of 32 senders on a slow link rises by up to 1.7 ms.
+Shrinking a window of small values only after eight late samples gave that link over 1 MiB/s. But the queue of a really slow link then lasted longer, and a simulated overload of 400 KiB/s
+broke a cycle after 2.005 s. It was not kept, and `TestJitterOfAnIdleLinkDoesNotCollapseItsWindow` is expected to fail. A replica copy always has 32 KiB in flight.

@@ -25,8 +25,6 @@ const (
 	smallWindowAllowance = 15 * time.Millisecond
 	// Each round trip adds growthFactor times the square root of the size, which favours small windows too.
 	growthFactor = 2
-	// A small window has one sample per round, so jitter would make it smaller still. It takes minLateSampleCount to show a queue.
-	minLateSampleCount = 8
 
 	// A delay in which the log wrote less than minSyncBytes is the cost of disk operations, which a smaller window does not lower.
 	// A volume transfers 32-64 KiB in the time of one operation, and a sync takes two.
@@ -83,8 +81,6 @@ type Window struct {
 	roundStart time.Duration
 	// isLate reports that all samples of the last round exceeded their target.
 	isLate bool
-	// lateSampleCount is the number of samples since the last round that was not late.
-	lateSampleCount int
 	// demandBytes is the most that this round had in flight or asked for.
 	demandBytes int
 	drain       drain
@@ -224,7 +220,7 @@ func (w *Window) AddSample(sample Sample) {
 		w.disk.factor = max(w.disk.factor, 1)
 	}
 	w.link.compareDelay(w.largestBytes, linkDelay, linkAllowance+allowance+w.context.GetCPUDelay())
-	if w.lateSampleCount++; sample.SendTime >= w.roundStart {
+	if sample.SendTime >= w.roundStart {
 		w.finishRound()
 	}
 }
@@ -268,11 +264,6 @@ func (w *Window) finishRound() {
 		factor = 1
 	}
 	sizeBytes := int(float64(w.sizeBytes)*factor + growthFactor*tripCount*math.Sqrt(float64(w.sizeBytes)))
-	if !w.isLate {
-		w.lateSampleCount = 0
-	} else if w.lateSampleCount < minLateSampleCount && w.bottleneck == ResourceLink && w.largestBytes < minTimedBytes/minLateSampleCount {
-		sizeBytes = max(sizeBytes, w.sizeBytes)
-	}
 	w.sizeBytes = max(min(sizeBytes, usefulBytes, w.computeMaxSize()), minWindowBytes)
 	w.roundStart, w.demandBytes, w.disk.factor, w.link.factor = now, 0, 0, 0
 }

@@ -47,6 +47,8 @@ const (
 	copyLag = 0.7
 	// copyPeriod is how long a copy counts as running after its last transfer.
 	copyPeriod = time.Second
+	// copySyncInterval is about what a sync takes behind a copy. Each rewrites a block, and takes two operations.
+	copySyncInterval = 3 * time.Millisecond
 
 	// minCompactionRate is in bytes per second.
 	minCompactionRate       = 2 << 20
@@ -135,8 +137,17 @@ func (p *Policy) RecordReads(byteCount int) { p.syncs.load += float64(byteCount)
 // a replica until that ends, so on a saturated disk Maintenance and FirstScrub nearly stop.
 func (p *Policy) RecordCopy(now time.Duration) { p.copyExpiryTime = now + copyPeriod }
 
-// GetSyncInterval returns the least time between the starts of two log syncs. It is 0 unless the disk stalls repeatedly.
-func (p *Policy) GetSyncInterval() time.Duration { return max(p.syncs.interval, 0) }
+// GetSyncInterval returns the least time between the starts of two log syncs. It is 0 unless the disk stalls repeatedly, or limits a copy.
+func (p *Policy) GetSyncInterval() time.Duration {
+	if p.isLimitingCopy(p.syncs.lastSyncTime) {
+		return max(p.syncs.interval, copySyncInterval)
+	}
+	return max(p.syncs.interval, 0)
+}
+
+func (p *Policy) isLimitingCopy(now time.Duration) bool {
+	return now < p.copyExpiryTime && p.IsBottleneck()
+}
 
 // StartPiece reports that a piece was submitted to the disk. The previous one must have finished.
 func (p *Policy) StartPiece(now time.Duration) { p.startTime, p.logBytes = now, 0 }
@@ -168,7 +179,7 @@ func (p *Policy) FinishPiece(class Class, byteCount int, now time.Duration) {
 	}
 	// A writer computes between its pieces, so the order of waiting pieces alone would give all classes equal turns.
 	pause := min(time.Duration(float64(delay)*(largestWeight/p.computeWeight(class)-1)), activePeriod/2)
-	if class >= Maintenance && now < p.copyExpiryTime && p.IsBottleneck() {
+	if class >= Maintenance && p.isLimitingCopy(now) {
 		pause = copyPeriod / 2
 	}
 	pacedTime := time.Duration(0)

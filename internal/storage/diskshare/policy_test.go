@@ -114,14 +114,17 @@ func TestFirstScrubKeepsItsRateOnADiskWithSlowOperations(t *testing.T) {
 	require.InEpsilon(t, MinPieceBytes/(2*targetDelay).Seconds(), disk.classBytes[FirstScrub], 0.05)
 }
 
-func TestScrubYieldsToACopyOnlyWhileThatRuns(t *testing.T) {
+func TestScrubAndSyncsYieldToACopyOnlyWhileThatRuns(t *testing.T) {
 	disk := testDisk{bytesPerSecond: 10 << 20}
 	disk.runFor(10*time.Second, Copy, FirstScrub)
 	disk.runFor(10*time.Second, Copy, FirstScrub)
 	require.Positive(t, disk.classBytes[FirstScrub])
 	require.Less(t, disk.classBytes[FirstScrub], disk.classBytes[Copy]/100)
+	require.Equal(t, copySyncInterval, disk.GetSyncInterval())
 	disk.runFor(10*time.Second, FirstScrub)
 	require.Greater(t, disk.classBytes[FirstScrub], disk.bytesPerSecond*8)
+	disk.RecordLogSync(0, time.Millisecond, disk.now)
+	require.Zero(t, disk.GetSyncInterval())
 }
 
 func TestCompactionRateFollowsLagAndCheckpoints(t *testing.T) {
