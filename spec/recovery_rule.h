@@ -1,4 +1,4 @@
-/* Part of recovery.pml: the rule of internal/engine/replication/recovery.go, survey.go and peers.go. */
+/* Part of recovery.pml: the rule of internal/engine/replication/rejoin, recovery.go and peers.go. */
 
 inline clear_reports(replica) {
 	catch_up_target[replica] = 0;
