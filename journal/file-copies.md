@@ -33,7 +33,8 @@ Beside the load above, the sender's disk is the limit. Of its 25 MiB/s, the log 
 |---|---|
 | Files and the window | 241-247 MB |
 | The first scrub yields like later ones | 276-279 MB |
-| Scrubs and the preparation of segments get one piece in 0.5 s beside a copy | 293 MB |
+| Scrubs and the preparation of segments get one piece in 0.5 s beside a copy | 293 MB; 300 with other changes of that time |
+| The log syncs at most every 3 ms beside a copy, because each sync rewrites a block | 313 MB |
 
 ## A backup
 
