@@ -20,7 +20,7 @@ func (s *server) openScratchFile() (err error) {
 func (s *server) startRunQueueMeter() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	s.addCleanup(cancel)
-	go s.runQueue.run(ctx)
+	go s.runQueue.run(ctx, s.options.scheduler.SetStealWait)
 	return nil
 }
 

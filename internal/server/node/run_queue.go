@@ -34,7 +34,7 @@ func (m *runQueueMeter) getWait() health.RunQueueWait {
 	return *cmp.Or(m.wait.Load(), &health.RunQueueWait{})
 }
 
-func (m *runQueueMeter) run(ctx context.Context) {
+func (m *runQueueMeter) run(ctx context.Context, reportStealWait func(time.Duration)) {
 	ticker := time.NewTicker(runQueueSampleInterval)
 	defer ticker.Stop()
 	for previous := readCPUSample(); previous.threads.run > 0; {
@@ -45,6 +45,7 @@ func (m *runQueueMeter) run(ctx context.Context) {
 		}
 		if current := readCPUSample(); current.threads.run > 0 {
 			m.publishInterval(previous, current)
+			reportStealWait(m.getWait().Steal)
 			previous = current
 		}
 	}

@@ -105,6 +105,13 @@ func (s *Scheduler) RecordCopy() {
 	s.policy.RecordCopy(time.Since(s.origin))
 }
 
+// SetStealWait calls diskshare.Policy.SetStealWait.
+func (s *Scheduler) SetStealWait(wait time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.policy.SetStealWait(wait)
+}
+
 // GetPieceBytes returns the size for the next RunPiece of class, in whole blocks.
 func (s *Scheduler) GetPieceBytes(class diskshare.Class) int {
 	s.mutex.Lock()

@@ -65,7 +65,9 @@ type Policy struct {
 	// for a core or for the disk's next time slice delays only some, and whatever their size is.
 	recentDelays [4]time.Duration
 	// unloadedDelay is the fastest log sync, or 0.
-	unloadedDelay   time.Duration
+	unloadedDelay time.Duration
+	// stolenDelay is the time that a hypervisor adds to a request, whatever its size is.
+	stolenDelay     time.Duration
 	checkpointBytes movingRate
 	meter           saturationMeter
 	syncs           syncIntervalController
@@ -84,6 +86,15 @@ type classState struct {
 
 // SetLag reports the work that class has pending, as a fraction of the amount at which the node's debt begins.
 func (p *Policy) SetLag(class Class, lag float64) { p.classes[class].lag = lag }
+
+// SetStealWait reports how long a thread waits for the hypervisor each time that it wakes.
+// Smaller pieces would not save that time, and checkpoints would fall behind on an idle disk.
+func (p *Policy) SetStealWait(wait time.Duration) {
+	const wakeUpsPerRequest = 4
+	p.stolenDelay = wakeUpsPerRequest * wait
+}
+
+func (p *Policy) getLatency() time.Duration { return p.unloadedDelay + p.stolenDelay }
 
 // SetLogLag reports the size of the log in the same way. Only checkpoints reduce it.
 func (p *Policy) SetLogLag(lag float64) { p.logLag = lag }
@@ -162,7 +173,7 @@ func (p *Policy) FinishPiece(class Class, byteCount int, now time.Duration) {
 			totalWeight, largestWeight = totalWeight+weight, max(largestWeight, weight)
 		}
 	}
-	delay := max(now-p.startTime-p.unloadedDelay, 0)
+	delay := max(now-p.startTime-p.getLatency(), 0)
 	p.resizePieces(float64(byteCount), delay, totalWeight)
 	p.meter.addPiece(delay, now)
 	switch class {
@@ -203,7 +214,7 @@ func (p *Policy) resizePieces(byteCount float64, delay time.Duration, totalWeigh
 	} else if delay <= targetDelay && byteCount >= math.Floor(size) {
 		next = size + size/16
 	}
-	maxBytes := maxPieceBytes * max(float64(p.unloadedDelay)/float64(pieceLatency), 1)
+	maxBytes := maxPieceBytes * max(float64(p.getLatency())/float64(pieceLatency), 1)
 	// One large log write must not make the next piece as large.
 	next = max(min(next, maxBytes), min(totalWeight*float64(p.logBytes), 2*size), MinPieceBytes)
 	p.extraPieceBytes = next - MinPieceBytes

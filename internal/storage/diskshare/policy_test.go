@@ -72,6 +72,15 @@ func TestLatencyDoesNotLimitTheRateOfPieces(t *testing.T) {
 	require.InEpsilon(t, targetDelay, transferTime, 0.1)
 }
 
+func TestStealTimeDoesNotLimitTheRateOfPieces(t *testing.T) {
+	disk := testDisk{bytesPerSecond: 400 << 20, operationDelay: 5 * time.Millisecond}
+	disk.SetStealWait(disk.operationDelay / 2)
+	disk.runFor(2*time.Second, Checkpoint)
+	disk.runFor(time.Second, Checkpoint)
+	require.Greater(t, disk.classBytes[Checkpoint], disk.bytesPerSecond/8)
+	require.False(t, disk.IsBottleneck())
+}
+
 func TestLagEarnsAShareOfADiskThatTheLogSaturates(t *testing.T) {
 	for _, disk := range []testDisk{
 		{bytesPerSecond: 100 << 20, logSyncBytes: 1 << 20},

@@ -38,7 +38,7 @@ func (p *Policy) StartBulkRead(byteCount, smallReadCount int) (pieceBytes int) {
 // FinishBulkRead reports that the read of a result of StartBulkRead has taken duration.
 func (p *Policy) FinishBulkRead(pieceBytes int, duration time.Duration) {
 	window, stepBytes := &p.reads, chargeRead(pieceBytes)/readWindowStepDivisor
-	if duration-p.unloadedDelay > targetDelay {
+	if duration-p.getLatency() > targetDelay {
 		window.extraBytes = max(window.extraBytes-stepBytes, 0)
 	} else if 2*window.inFlightBytes >= MinPieceBytes+window.extraBytes { // An unused limit says nothing about the disk.
 		window.extraBytes = min(window.extraBytes+stepBytes, maxReadWindowBytes-MinPieceBytes)
