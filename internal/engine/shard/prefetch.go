@@ -106,6 +106,7 @@ func (r *replica) prefetchWrites(writes []stored.Write) {
 
 func (p *prefetcher) addTxn(access txnAccess) {
 	access.table.txns.byID.Prefetch(access.id)
+	access.table.replica.state.restrictions.byTxn.Prefetch(access.id) // It has the victims of the last minutes.
 	if access.usesPrepare {
 		access.table.replica.state.prepared.Prefetch(access.id)
 	}
