@@ -129,12 +129,12 @@ func (b *Inbox) AddCallback(class Class, callback func(), now time.Duration) {
 
 // HasUrgentInput reports whether some input should not wait for the next round.
 func (b *Inbox) HasUrgentInput() bool {
-	return len(b.batches[ClassControl].inputs)+len(b.batches[ClassLocal].inputs) > 0 || b.HasUrgentMessage()
+	return len(b.batches[ClassControl].inputs) > 0 || b.HasUrgentMessage()
 }
 
-// HasUrgentMessage reports whether another loop has sent a message of the detector or of a resolution.
+// HasUrgentMessage reports a message of the detector or of a resolution, or one from the loop itself, with which a hot row passes on.
 func (b *Inbox) HasUrgentMessage() bool {
-	return len(b.batches[classReplication].urgentIndexes)+len(b.batches[ClassMessage].urgentIndexes) > 0
+	return len(b.batches[ClassLocal].inputs)+len(b.batches[classReplication].urgentIndexes)+len(b.batches[ClassMessage].urgentIndexes) > 0
 }
 
 // IsEmpty reports whether the Inbox has no input.

@@ -62,5 +62,10 @@ func TestOnlyAnUrgentMessageEndsTheBusyInterval(t *testing.T) {
 		require.Equal(t, maxBusyInterval, measureWait(func() { loop.PostUrgent(func() {}) }))
 		frame := wire.AppendEnvelope(makeFrame(0, ""), new(codec.Codec), 0, 0, &wire.IntentAck{})
 		require.Equal(t, arrivalDelay, measureWait(func() { group.HandleFrame(peerNode, frame) }))
+
+		loop.runIteration()
+		group.HandleFrame(localNode, makeFrame(0, "to the same loop", 0))
+		loop.waitForWork(nil)
+		require.Equal(t, loop.iterationStart, readQueueClock())
 	})
 }
