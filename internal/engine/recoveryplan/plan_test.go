@@ -43,6 +43,7 @@ func emptyDisk(r *ShardReport) {
 }
 
 func deleteRows(r *ShardReport)   { r.HasRows, r.IsStopped = false, true }
+func addSeal(r *ShardReport)      { r.Seal, r.Candidates = minGeneration, nodeList{1, 2, 4} }
 func startServing(r *ShardReport) { r.IsServing = true }
 
 // makeSurvey has five nodes, of which those with a report and otherSurvivors answer.
@@ -112,6 +113,10 @@ func TestBuildSelectsTheSourceAndTheLoss(t *testing.T) {
 		},
 		"interrupted run": {
 			reports: reports{makeReplica(1, 20, startServing), makeReplica(2, 20), makeReplica(3, 19, func(r *ShardReport) { r.Seal, r.Candidates = minGeneration, nodeList{1, 3} })},
+			source:  1, lastIndex: 20,
+		},
+		"interrupted run whose candidate was removed": {
+			reports: reports{makeReplica(1, 20, addSeal), makeReplica(2, 20, addSeal), makeReplica(4, 0, addSeal, func(r *ShardReport) { r.Log = nil })},
 			source:  1, lastIndex: 20,
 		},
 		"interrupted run whose candidate is lost": {

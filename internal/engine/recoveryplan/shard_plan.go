@@ -188,7 +188,10 @@ func (s *shardSurvey) buildPlan(number, clusterHistory uint64) (ShardPlan, error
 			plan.Loss = LossCertain
 		}
 	}
-	if plan.candidates = listNodes(selectReports(s.reports, (*ShardReport).hasEntries)); !slices.Contains(plan.candidates, plan.Source) {
+	isCandidate := func(report *ShardReport) bool {
+		return report.hasEntries() && slices.Contains(members.listMembers(), report.Node)
+	}
+	if plan.candidates = listNodes(selectReports(s.reports, isCandidate)); !slices.Contains(plan.candidates, plan.Source) {
 		plan.candidates = append(plan.candidates, plan.Source)
 	}
 	keptNodes := s.divideCopies(&plan)
@@ -236,7 +239,10 @@ func (s *shardSurvey) assessLoss(plan *ShardPlan, source *ShardReport, peers []*
 	}
 	for _, report := range s.reports { // An earlier run may have begun a generation on a node that is lost since.
 		for _, node := range report.Candidates {
-			if !slices.ContainsFunc(s.reports, func(other *ShardReport) bool { return other.Node == node && other.hasEntries() }) {
+			hasKeptState := func(other *ShardReport) bool {
+				return other.Node == node && (other.hasEntries() || slices.Contains(other.Candidates, node))
+			}
+			if !slices.ContainsFunc(s.reports, hasKeptState) {
 				plan.Loss, plan.MissingVoters = LossPossible, append(plan.MissingVoters, node)
 			}
 		}

@@ -122,7 +122,9 @@ func (s *slot) learnMembership(committed *membership) {
 	s.state.newestMembership = *committed
 	s.state.save()
 	if s.replica != nil && !s.isMember() {
-		s.state.clearSeal()
+		if s.state.seal == minSeal { // That of a recovery proves that this node has begun no generation.
+			s.state.clearSeal()
+		}
 		s.env.context.Logger.Debug("replica removed", "shard", s.shard)
 		s.destroyReplica()
 	}
