@@ -59,6 +59,9 @@ func TuneGeneratorRuntime() {
 	if os.Getenv("GOGC") == "" {
 		ballast = allocateUntouched(limitBallast(hostCoreCount * generatorBallastBytesPerCore))
 	}
+	if hostCoreCount > minProcessorCount { // Huge pages save a sixth of its CPU time. See journal/client-core.md.
+		adviseHugePages(uint64(getHostMemoryBytes() / 8))
+	}
 }
 
 // limitBallast keeps sizeBytes a small share of the memory limit. The runtime counts the ballast toward
