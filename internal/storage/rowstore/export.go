@@ -13,6 +13,8 @@ import (
 // it passes on as they are, and then the tables. Those are merged, because Pebble ingests no table with sequence numbers.
 type exporter struct {
 	*view
+	// chunkCapacity allows for the last block or row of a chunk. A small shard gets no large buffer.
+	chunkCapacity int
 	// These belong to view.mutex. The next block is at offset of valueFiles[fileIndex], and view.blocks is nil or reads that file.
 	fileIndex int
 	offset    int64
@@ -21,6 +23,8 @@ type exporter struct {
 func (r *replica) OpenExport() storage.Export {
 	opened := &exporter{view: r.openView(makeKey(r.shard, chunk.RowSpace, nil), makeKey(r.shard, metadataSpace, nil))}
 	slices.SortFunc(opened.valueFiles, compareFileNumbers)
+	const slackBytes = 32 << 10
+	opened.chunkCapacity = int(min(sumLengths(opened.valueFiles), chunk.TargetBytes)) + slackBytes
 	return opened
 }
 
@@ -41,7 +45,7 @@ func (e *exporter) readChunk() (data []byte, isLast bool, err error) {
 		return nil, false, errors.New("the encoding of the rows is unknown, because damage prevented their conversion")
 	}
 	e.replica.store.options.Scheduler.RecordCopy()
-	data, err = e.appendParts(slices.Grow(chunk.Begin(), e.computeCapacity()))
+	data, err = e.appendParts(slices.Grow(chunk.Begin(), e.chunkCapacity))
 	if err != nil || len(data) >= chunk.TargetBytes {
 		return chunk.AppendChecksum(data), false, err
 	}
@@ -57,12 +61,6 @@ func (e *exporter) readChunk() (data []byte, isLast bool, err error) {
 		return len(data) < chunk.TargetBytes, err
 	})
 	return chunk.AppendChecksum(data), !hasMore, err
-}
-
-// computeCapacity allows for the last block or row of a chunk. A small shard gets no large buffer.
-func (e *exporter) computeCapacity() int {
-	const slackBytes = 32 << 10
-	return int(min(sumLengths(e.valueFiles), chunk.TargetBytes)) + slackBytes
 }
 
 // appendParts fills the chunk with verified blocks, as long as any remain.

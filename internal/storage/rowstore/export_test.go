@@ -102,6 +102,28 @@ func TestExportReadsEachFileOnceWithLargeOperations(t *testing.T) {
 	require.Greater(t, (after.Bytes-before.Bytes)/(after.Count-before.Count), uint64(16<<10))
 }
 
+func TestCopyMayEndDuringItsReadsAndWrites(t *testing.T) {
+	t.Parallel()
+	source, copied := openMixedRows(t), openLargeRows(t, vfs.Default)
+	chunks, err := source.readChunks()
+	require.NoError(t, err)
+	for range 10 {
+		source.AwaitCallback(func(done func()) {
+			export := source.replica.OpenExport()
+			export.ReadChunk(func([]byte, bool, error) { done() })
+			export.Close()
+		})
+		copied.AwaitCallback(func(done func()) {
+			target := copied.replica.OpenImport()
+			target.WriteChunk(bytes.Clone(chunks[0]), func(error) {})
+			target.WriteChunk(bytes.Clone(chunks[1]), func(error) { done() })
+			target.Abort()
+		})
+	}
+	require.Equal(t, storage.DamageNone, source.replica.GetDamage())
+	require.Eventually(t, func() bool { return len(copied.listPaths()) == 0 }, storagetest.Timeout, pollInterval)
+}
+
 func TestExportPassesOnNoDamagedFile(t *testing.T) {
 	t.Parallel()
 	for name, damageFile := range map[string]func(path string, content []byte) error{
