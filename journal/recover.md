@@ -37,6 +37,7 @@ On six processes under the `ledger` load, the command took 3.3 s after two kills
 - **One of two voters suffices.** It has all commits, but so has the other: `TestRandomRecoveries` continued from each, in 3 of 1,000 seeds, and both plans announced no loss. Demotion makes two voters common, so asking for
   `--accept-data-loss` each time was rejected. Runs now seal all survivors, and half of the voters suffices only with most nodes.
 - **A candidate without entries has lost its disk.** In 1 of 200 simulated runs it had only learned of its removal, and every later plan announced a false loss. Former members are no candidates now, and a removal keeps the seal.
+- **A replica knows where its terms ended.** In 1 of 600 runs, a source crashed between its checkpoint and its log sync, and the next plan could not show that it contained the other copies. The generation's base now supplies those ends.
 - **An empty plan needs no second look.** On real processes, a command that ran just after a kill saw a leader with its lease, and printed "nothing to recover".
 - **A verified group may delete unverified replicas with an older membership.** Two undone voters and an empty node then deleted all three recovered replicas. No copy is deleted on such evidence now,
   so a former member that first learns of its removal in an upgrade needs the command.

@@ -173,8 +173,11 @@ func (r *replica) announceRecoveryInTurn(leader *leadership) {
 // listTermEnds describes the whole log. It reads one entry per term.
 func (l *replicaLog) listTermEnds() (ends generation.TermEnds) {
 	base := l.memory.base
+	if begun := &l.state.generation; begun.IsRecovered() && base.Term >= begun.FirstTerm { // A crash or a snapshot can leave termEnds without these.
+		ends = slices.Clone(begun.Base)
+	}
 	for _, end := range l.state.termEnds {
-		if end.Term < base.Term {
+		if ends.GetLast().Term < end.Term && end.Term < base.Term {
 			ends = append(ends, storage.LogPosition(end))
 		}
 	}
