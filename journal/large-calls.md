@@ -33,3 +33,15 @@ The last row's transfers are slower because five settlements now finish each sec
 
 A resumed transaction still takes one round trip for each run of keys on a shard, and so do upgrades on many shards.
 A coordinator finds a shard's try and its participant by linear search, which was not profiled.
+
+## Open: a resume inherits the locks of a round
+
+A call that is resumed between its round and the returns keeps later rows, and can then deadlock with calls in the same order (`TestResumedCallsInOneOrderDoNotDeadlock`).
+So can one that holds the shared lock of a failing increment. The cycle is real, and its victim retries. These fixes were weighed on paper, and none is built:
+
+| Option | Problem |
+|---|---|
+| A shard returns the grants of its last try when the owner changes | It cannot tell whether they were kept. If they were, the call holds later rows elsewhere, and locks out of order in a far more common state. |
+| Every shard returns all grants of the interrupted call | A shard that has prepared ahead must keep its rows, which follow the returned ones. Each resume would also lose its position in a queue. |
+| The claim's reply names the try. The new owner makes only tries until it has passed those rows, and at a conflict returns them first. | The likely fix. It needs tries for prepared rows, the removal of a participant that a return empties, and a resume in `spec/returns.pml` that continues the call. |
+| For the increment: a refusal reports the shared lock, and the new owner tests the row's value before it upgrades | Independent of the above. |

@@ -32,6 +32,9 @@ with the same transactions ran them for 5 s. Every balance was exact in both. Fi
 | `SIGKILL` of the fee account's leader: mean of 6 s; slowest second; longest call. No call failed or was retried. | 18,616; 1,691; 1.2 s | 15,224; 1,182; 1.3 s |
 | 2,000 interactive holders a second, ten times the row's capacity: p99 of 3,000 other transfers a second | | 21 ms |
 
+With the [rewritten client](client-core.md) and the servers of 88c64df2, the script gave 40,066 uniform, 38,840 at Zipf 0.99, 24,106 near the minimum (`Add`: 4,488), 28,217 with the fee last, 24,444 with two fees,
+9,662 at 45 ms, 11,662 for TPC-C, 30,414 after a call, 19,873 after a read and 373 with the hot row first. The convoy's p99 was 30 ms, and a settlement took at most 41.
+
 ## The workload `ledger`
 
 `scripts/measure.sh --workload ledger --duration 21s`, with five nodes and the generator on that machine. One run each; `verify` passes all.
