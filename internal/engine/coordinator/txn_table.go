@@ -128,8 +128,13 @@ func (t *txnTable) listTxns(yield func(*transaction) bool) {
 // finishCommitted is finish for a commit that the last shard has answered. The caller must not use txn again.
 func (t *txnTable) finishCommitted(txn *transaction) {
 	if t.finish(txn, ending{outcome: model.OutcomeCommitted}); !txn.isShared && txn.owner.Generation == 0 && !txn.client.isSuspended {
-		t.pool.Release(txn, func(txn *transaction) { *txn = transaction{lifecycle: lifecycle{state: stateRecycled}} })
+		t.pool.Release(txn, poisonTxn)
 	}
+}
+
+// poisonTxn sets an expiry, so that a stale timer reaches a query of the state.
+func poisonTxn(txn *transaction) {
+	*txn = transaction{lifecycle: lifecycle{state: stateRecycled}, limits: callerLimits{expiry: 1}}
 }
 
 // fail ends a transaction that has not committed and never will, and releases its locks.

@@ -78,11 +78,20 @@ func (s txnStatus) String() string {
 
 func poisonTxn(txn *transaction) { *txn = transaction{State: txnState{status: statusRecycled}} }
 
-func (s *txnState) getStatus() txnStatus {
+func (s *txnState) assertNotRecycled() {
 	if s.status == statusRecycled {
 		panic("a transaction was kept without a call of Share")
 	}
+}
+
+func (s *txnState) getStatus() txnStatus {
+	s.assertNotRecycled()
 	return s.status
+}
+
+func (s *txnState) getPhase() txnPhase {
+	s.assertNotRecycled()
+	return s.phase
 }
 
 func (s *txnState) isReleased() bool {
@@ -96,11 +105,13 @@ func (s *txnState) isLiveIn(phase txnPhase) bool {
 }
 
 // isRequestGranted reports whether the last request has its rows, although its reply may be pending.
-func (s *txnState) isRequestGranted() bool { return s.phase == phaseIdle || s.phase == phasePrepared }
+func (s *txnState) isRequestGranted() bool {
+	return s.getPhase() == phaseIdle || s.phase == phasePrepared
+}
 
 // hasProposedPrepare reports whether an abort must be written to the log.
 func (s *txnState) hasProposedPrepare() bool {
-	return s.phase == phasePreparing || s.phase == phasePrepared
+	return s.getPhase() == phasePreparing || s.phase == phasePrepared
 }
 
 // hasProposedWrites reports whether only the commit protocol may end the locks. Any other

@@ -147,7 +147,7 @@ func newGrantRead(txn *transaction, keys [][]byte) *grantRead {
 }
 
 func (r *lockReplier) isReadPending(read *grantRead) bool {
-	return r.env.isCurrent && read.txn.State.request.number == read.request && read.txn.State.isRequestGranted()
+	return r.env.isCurrent && read.txn.State.isRequestGranted() && read.txn.State.request.number == read.request
 }
 
 func (r *lockReplier) startRead(read *grantRead) {

@@ -102,7 +102,7 @@ func (k *restoreKeeper) handleTransition(from caller, next model.RestoreState, h
 
 func (k *restoreKeeper) isInUse() bool {
 	return slices.ContainsFunc(k.txns.list, func(txn *transaction) bool {
-		return mayBeOpen(txn) || txn.State.status == statusLive && txn.State.hasProposedWrites()
+		return mayBeOpen(txn) || txn.State.getStatus() == statusLive && txn.State.hasProposedWrites()
 	})
 }
 

@@ -156,7 +156,7 @@ func (c *snapshotCutter) cutSnapshot(from caller, hold *snapshotHold) {
 // a prepare that is not ordered: its decision could put rows into a checkpoint from which a replica then applies the cut.
 func (c *snapshotCutter) hasUnappliedWrites(prefix string) bool {
 	return len(c.sums.proposed) > 0 || slices.ContainsFunc(c.holds.txns.list, func(txn *transaction) bool {
-		return txn.State.status == statusLive && txn.State.hasProposedWrites() && (len(txn.Grants) == 0 || holdsPrefixForWriting(txn, prefix))
+		return txn.State.getStatus() == statusLive && txn.State.hasProposedWrites() && (len(txn.Grants) == 0 || holdsPrefixForWriting(txn, prefix))
 	})
 }
 
@@ -179,7 +179,7 @@ func (c *snapshotCutter) sealCuts() {
 		hasFailed := c.env.context.Now() > cut.expiry || !cut.isSealProposed && slices.ContainsFunc(cut.includedTxns, c.hasLaterEntry)
 		maps.DeleteFunc(cut.owners, func(txn *transaction, owner model.Owner) bool {
 			hasFailed = hasFailed || txn.State.owner != owner
-			return txn.State.status != statusLive || txn.State.phase == phaseCommitting
+			return txn.State.getStatus() != statusLive || txn.State.phase == phaseCommitting
 		})
 		if hasFailed {
 			cut.caller.sendStatus(wire.StatusRetry)

@@ -71,7 +71,7 @@ func (k *holdKeeper) canStart(step wire.SnapshotStep) bool {
 func mayWrite(txn *transaction, prefix string) bool {
 	state := &txn.State
 	return state.isLiveIn(phaseStaged) ||
-		(state.isLiveIn(phaseIdle) || state.status == statusLive && state.hasProposedPrepare()) && holdsPrefixForWriting(txn, prefix)
+		(state.isLiveIn(phaseIdle) || state.getStatus() == statusLive && state.hasProposedPrepare()) && holdsPrefixForWriting(txn, prefix)
 }
 
 func holdsPrefixForWriting(txn *transaction, prefix string) bool {

@@ -120,7 +120,7 @@ func (d *waitDetails) getRemainingTimeout(now time.Duration) time.Duration {
 
 // isBoundToPrimary reports whether primary may commit the transaction without another message to this shard.
 func (s *txnState) isBoundToPrimary() bool {
-	return s.status == statusLive && (s.hasProposedPrepare() || s.hasVotedForPrimary)
+	return s.getStatus() == statusLive && (s.hasProposedPrepare() || s.hasVotedForPrimary)
 }
 
 func (s *txnState) getCertificate() []byte {
