@@ -115,7 +115,13 @@ func (k *intentKeeper) handleAck(ack *wire.IntentAck) {
 	if intent.isCoveredBy(&k.state.witnesses, ack.Victim) && isCoveredByProposal {
 		k.completeIntent(intent, true)
 	}
-	if len(intent.witnessIDs) == len(k.group.GetReplicaNodes()) && k.proposed == nil {
+	if len(intent.witnessIDs) != len(k.group.GetReplicaNodes()) {
+		return
+	}
+	if intent.done != nil { // The list names a replica that has moved or restarted.
+		k.restrictor.proposer.expediteBatch()
+	}
+	if k.proposed == nil {
 		k.areWitnessesResponsive = k.areWitnessesResponsive || ack.Victim == model.TxnID{}
 		k.renewWitnesses(slices.Sorted(slices.Values(intent.witnessIDs)))
 	}
