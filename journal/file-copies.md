@@ -52,6 +52,21 @@ Only one replica knows that order, so its failure restarts the shard. After two 
 
 - A first version produced each page on request, and compressed on one core of the client: 2 million rows took 9.6 s without a cap. Parallel compression gave 8.8-10.3 s, and reading four batches ahead as well 5.8-7.7 s.
 
+## Results
+
+One shard of a million rows on emulated disks of 125 MiB/s, 3,000 operations and 1 ms per read. Three alternating runs at a load average of about 75, in MiB/s:
+
+| | Before | After |
+|---|---|---|
+| Rebuild | 52, 53, 64 | 99, 104, 104 |
+| Move | 48, 51, 53 | 84, 84, 81 |
+| Backup | 50, 34, 40 | 69, 67, 57 |
+
+Four nodes with 10 million rows and `GOMEMLIMIT=1GiB` rebuilt 4.2 GiB in 38 s beside about 1,400 transfers a second, and 4.8 GiB in 76 s while cache misses took all operations of their disks.
+The four files of the transfer in `replication` had 540 lines. Its two adapters now have 205 with the installation, and `replicacopy` has 664.
+
+**What stands in the way.** A backup is limited by CPU time on a busy machine: about 5 µs per row in the client and 4 in the node. The death of a sender begins its copy again. A shard of 25 GB was not copied.
+
 ## A credit window under jitter
 
 A learner's window had once been seen below 1 KB. A round trusts its best sample, but a small window has only one, so jitter shrinks it further: with a mean jitter of 40 ms, an idle link carried 34 KiB/s.
