@@ -39,8 +39,10 @@ Five nodes and the generator on 10 cores with one disk, 400 shards and 1 KB rows
 | Transfers, p50 | 7.8-9.2 ms | 11.0-14.1 ms |
 | Transfers, p99 | 29-38 ms | 40-66 ms |
 | Disk bytes per commit | 12.0-12.1 KB | 17.8-17.9 KB |
+| A closed loop of `uniform` on 6 cores, for 10 s: commits a second | 13,400-17,100 | 9,700-11,300 |
+| Its CPU time per commit | 252-315 µs | 398-466 µs |
 
-At a fixed rate the CPU time understates the cost, because busier nodes batch more.
+At a fixed rate the CPU time understates the cost, because busier nodes batch more. At saturation, five replicas cost 40-85% more per commit.
 
 ## Evidence
 

@@ -39,14 +39,18 @@ Before, that node would have halved the cluster's rate, and kept both promises. 
 | Rebuild its replicas on healthy nodes (the default) | Keeps P3 once a replica has been replaced. |
 | Five replicas | Keeps P3 at all times, because three current ones remain. |
 
-Rebuilds no longer starve as in the first attempt, because the avoided node does not limit the cluster. The same simulation, with 20 small shards:
+Rebuilds no longer starve as in the first attempt, because the avoided node does not limit the cluster. Without a delay, the same simulation had, with 20 small shards:
 
 | Second crash, seconds after the avoidance | 0 | 1 | 2 | 3 | 4 | 6 | 10 |
 |---|---|---|---|---|---|---|---|
 | Replicas left on the slow node | 12 | 12 | 12 | 9 | 1 | 1 | 1 |
 | Longest cycle | 1.7 s | 3.6 s | 4.8 s | 3.6 s | 0.08 s | 0.04 s | 0.03 s |
 
-So the known issue remains for the first 4 s, plus the time to copy the shards, and in a cluster or zone without a spare node.
+On five real processes at 8,000 txn/s, a node with a disk of 3 MiB/s lost 35 replicas within 6 s of its avoidance, and the rate held.
+
+**That was too eager.** On twelve machines at their peak, a burst of steal time of 20 s moved 107 replicas, and the copies made a target lag too. A node must now have been avoided for as long as its replicas would take
+to move, at an assumed 16 MiB/s and 4 MiB each at least, or for `timers.rebuild`. A target takes one at a time on each loop. The simulated node was then empty after 7 s. A node that is merely late also counted as behind, so the lag must exceed 1 s. This was not repeated on machines.
+So the known issue remains for up to 5 minutes, plus the time to copy the shards, and in a cluster or zone without a spare node.
 A first version also emptied a node whose disk was frozen for a few seconds; a follower must now make some progress. Replicas return after `timers.rebuild`, or every slow period would shrink the cluster for good.
 
 **Tests.** `lagging_node_test.go` in the simulator, whose probes do not queue behind a full link. So only a unit test and the script cover the last signal.

@@ -27,6 +27,10 @@ type environment struct {
 	isDraining    bool
 	health        health.Level
 	slowReason    health.Signal // has no meaning while health is Healthy
+	avoidances    avoidancePeriods
+	// offeredShard has the only offer of this loop to a lagging replica's leader, until offerExpiryTick.
+	offeredShard    model.ShardID
+	offerExpiryTick int
 	// isOccupied means that this loop led a shard at the last tick, in a cluster that hasSpareNodes.
 	isOccupied bool
 	// maxMemoryLogBytes is the limit of each replica, as of the last tick.

@@ -179,6 +179,7 @@ func (s *followerSet) runTick() {
 		if f.laggingTicks++; f.isCaughtUp {
 			f.wasCaughtUp, f.laggingTicks = true, 0
 		}
+		s.env.avoidances.recordFollower(f, s.env.tickCount)
 		f.lagTrend.runTick(f, s.previousCommitIndex)
 		f.eligibleTicks++
 		f.healthyTicks++

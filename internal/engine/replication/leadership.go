@@ -50,7 +50,8 @@ func newLeadership(driver *raftDriver) *leadership {
 		env: env, log: log, applier: applier, followers: &l.followers, transfer: &l.transfer, reconfiguration: &l.reconfiguration,
 	}
 	l.rebuilder = rebuilder{
-		env: env, log: log, followers: &l.followers, reconfiguration: &l.reconfiguration, displacements: &peers.displacements, lastZoneCheckTick: env.tickCount,
+		env: env, log: log, followers: &l.followers, reconfiguration: &l.reconfiguration, displacements: &peers.displacements, holds: &l.holds,
+		lastZoneCheckTick: env.tickCount,
 	}
 	l.holds = holdPlanner{leader: l}
 	return l

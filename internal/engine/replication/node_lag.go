@@ -10,14 +10,18 @@ import (
 )
 
 // lagWindowTicks is the period over which a lagTrend compares a follower's lag.
-const lagWindowTicks = 20
+const lagWindowTicks = 10
+
+// maxAvoidanceGapTicks joins the avoidances of a node that relapses at once, or that is briefly silent.
+const maxAvoidanceGapTicks = 50
 
 // lagTrend finds a follower that is left behind, and does not catch up. After another replica's failure, its shard would wait for all that lag.
 type lagTrend struct {
 	tickCount int
 	// The follower held startIndex at the start of the window, and lacked startLag entries.
 	startIndex, startLag uint64
-	// isStuck means that it has acknowledged entries in the last window, but cut its lag by less than a tenth.
+	// isStuck means that it has acknowledged entries or needed a copy in the last window, but lacks some from before it,
+	// and has cut its lag by less than a twentieth.
 	// One without any progress may be frozen briefly, and is replaced only after Timers.Rebuild.
 	isStuck bool
 }
@@ -29,10 +33,33 @@ func (t *lagTrend) runTick(f *follower, commitIndex uint64) {
 	}
 	if t.tickCount%lagWindowTicks == 0 {
 		lag := commitIndex - f.matchIndex
-		t.isStuck = t.tickCount > 0 && f.matchIndex > t.startIndex && lag > t.startLag-t.startLag/10
+		isWorking, isFarBehind := f.matchIndex > t.startIndex || f.isBehindLog, f.matchIndex < t.startIndex+t.startLag
+		t.isStuck = isWorking && isFarBehind && lag > t.startLag-t.startLag/20
 		t.startIndex, t.startLag = f.matchIndex, lag
 	}
 	t.tickCount++
+}
+
+// avoidancePeriods has the last period in which the leaders of a Host have seen each node avoided. It outlasts the moves of single leaders.
+type avoidancePeriods map[model.NodeID]struct{ startTick, endTick int }
+
+func (p *avoidancePeriods) recordFollower(f *follower, tickCount int) {
+	if f.health != health.Avoided || !f.isResponsive() {
+		return
+	}
+	if *p == nil {
+		*p = avoidancePeriods{}
+	}
+	period, isKnown := (*p)[f.node]
+	if !isKnown || tickCount > period.endTick+maxAvoidanceGapTicks {
+		period.startTick = tickCount
+	}
+	period.endTick = tickCount
+	(*p)[f.node] = period
+}
+
+func (p *avoidancePeriods) countTicks(node model.NodeID) int {
+	return (*p)[node].endTick - (*p)[node].startTick
 }
 
 // lagReports has the latest heartbeatFields.Lag from each leader's node, for this tick and for the previous one.

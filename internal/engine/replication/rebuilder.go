@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -16,6 +17,8 @@ const (
 	maxCopySilenceTicks = 50
 	// searchesPerRebuildDelay is how often per Timers.Rebuild a search without a result is repeated.
 	searchesPerRebuildDelay = 10
+	// The time to empty a lagging node is estimated from the rate that a busy cluster can spare, and the least cost of a replica.
+	spareCopyBytesPerSecond, minReplicaBytes = 16 << 20, 4 << 20
 )
 
 // rebuilder replaces a desired replica that has been silent for Timers.Rebuild, that stays behind, or that shares a zone needlessly.
@@ -26,6 +29,7 @@ type rebuilder struct {
 	log             *replicaLog
 	followers       *followerSet
 	reconfiguration *reconfiguration
+	holds           *holdPlanner
 	displacements   *displacementList
 
 	search            *targetSearch // nil unless a search is in progress
@@ -45,11 +49,18 @@ func (r *rebuilder) getDelayTicks() int { return r.env.countTicks(r.env.cluster.
 
 func (r *rebuilder) isSilent(f *follower) bool { return f.getSilentTicks() > r.getDelayTicks() }
 
-func isStuck(f *follower) bool { return f.lagTrend.isStuck }
+// isStuck requires that the follower's node has been avoided for as long as it would take to move its replicas, or for Timers.Rebuild.
+// A slow period that ends sooner thus costs no copy. It assumes that the node has replicaCount replicas of this shard's size.
+func (r *rebuilder) isStuck(f *follower, replicaCount int) bool {
+	nodeBytes := max(r.holds.shardBytes, minReplicaBytes) * int64(replicaCount)
+	moveTime := min(time.Duration(nodeBytes/spareCopyBytesPerSecond)*time.Second, r.env.cluster.Timers.Rebuild)
+	return f.lagTrend.isStuck && r.holds.shardBytes > 0 && r.env.avoidances.countTicks(f.node) >= r.env.countTicks(moveTime)
+}
 
 // startSearch reports whether a replica is due for replacement and has candidates.
-func (r *rebuilder) startSearch() (isStarted bool) {
+func (r *rebuilder) startSearch(nodeReplicaCount int) (isStarted bool) {
 	env, members := r.env, &r.log.membership
+	isStuck := func(f *follower) bool { return r.isStuck(f, nodeReplicaCount) }
 	if r.getDelayTicks() == 0 || env.tickCount < r.nextSearchTick || r.isActive() {
 		return false
 	}
@@ -90,7 +101,7 @@ func (r *rebuilder) advanceSearch() {
 	case search == nil:
 	case members.Position != search.membershipPosition || !r.reconfiguration.isIdle(),
 		search.reason == reasonSilent && !r.isSilent(r.followers.get(search.source)),
-		search.reason == reasonLagging && !isStuck(r.followers.get(search.source)):
+		search.reason == reasonLagging && !r.followers.get(search.source).lagTrend.isStuck:
 		r.search = nil
 	case !search.isComplete():
 		search.sendQueries(r.log.state.shard)
@@ -121,7 +132,7 @@ func (h *Host) runRebuilds() {
 	// Searches without a result become due again. Without a rotation, those of the first shards would use every turn.
 	for range h.replicas.open {
 		h.rebuildCursor = (h.rebuildCursor + 1) % len(h.replicas.open)
-		if leader := h.replicas.open[h.rebuildCursor].driver.leadership; leader != nil && leader.rebuilder.startSearch() {
+		if leader := h.replicas.open[h.rebuildCursor].driver.leadership; leader != nil && leader.rebuilder.startSearch(len(h.replicas.open)*h.env.context.LoopCount) {
 			return
 		}
 	}

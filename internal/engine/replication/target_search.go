@@ -66,7 +66,7 @@ func newTargetSearch(env *environment, members *membership, source model.NodeID,
 // sendQueries also asks the nodes that have answered, because other shards' rebuilds change their counts.
 func (s *targetSearch) sendQueries(shard model.ShardID) {
 	for _, node := range slices.Concat(s.preferred, s.fallback) {
-		s.env.sendMessage(node, shard, &targetQuery{RequiresHealth: s.reason == reasonLagging || s.reason == reasonReturn})
+		s.env.sendMessage(node, shard, &targetQuery{IsOptional: s.reason == reasonLagging || s.reason == reasonReturn})
 	}
 }
 
@@ -95,13 +95,25 @@ func (s *targetSearch) selectTarget() model.NodeID {
 // handleTargetQuery answers only if this node can take a replica.
 func (s *slot) handleTargetQuery(from model.NodeID, message *targetQuery) {
 	env := s.env
-	if message.RequiresHealth && env.health != health.Healthy {
+	if message.IsOptional && !s.reserveOptionalOffer() {
 		return
 	}
 	isDiskUsable := !env.syncs.isStalled() && s.options.Store.HasSpaceForReplica()
 	if node, isListed := env.cluster.FindNode(env.self); isListed && !node.IsDrained && !env.isDraining && !env.isSuspended() && isDiskUsable {
 		env.sendMessage(from, s.shard, &targetOffer{ReplicaCount: len(s.replicas.open) * env.context.LoopCount})
 	}
+}
+
+// reserveOptionalOffer lets a healthy node take one such replica at a time on each loop. More copies would make it lag too.
+func (s *slot) reserveOptionalOffer() (isReserved bool) {
+	env := s.env
+	if env.health != health.Healthy || slices.ContainsFunc(s.replicas.open, isRecovering) {
+		return false
+	}
+	if env.tickCount >= env.offerExpiryTick {
+		env.offeredShard, env.offerExpiryTick = s.shard, env.tickCount+searchIntervalTicks
+	}
+	return env.offeredShard == s.shard
 }
 
 func (s *slot) handleTargetOffer(from model.NodeID, offer *targetOffer) {
@@ -112,17 +124,17 @@ func (s *slot) handleTargetOffer(from model.NodeID, offer *targetOffer) {
 
 // targetQuery asks for a targetOffer.
 type targetQuery struct {
-	// RequiresHealth excludes a slow node.
-	RequiresHealth bool
+	// IsOptional means that the replica to be replaced still works.
+	IsOptional bool
 }
 
 func (*targetQuery) Kind() wire.Kind { return kindTargetQuery }
 
 func (*targetQuery) isValid() bool { return true }
 
-func (m *targetQuery) Code(c *codec.Codec) { codec.Bool(c, &m.RequiresHealth) }
+func (m *targetQuery) Code(c *codec.Codec) { codec.Bool(c, &m.IsOptional) }
 
-// targetOffer says that the sender would take a replica. It reserves nothing.
+// targetOffer says that the sender would take a replica. It reserves no space.
 type targetOffer struct {
 	// ReplicaCount is that of the sender's node, estimated from the shard's event loop.
 	ReplicaCount int
