@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// The values are discussed in journal/cost-of-a-commit.md.
+// The values are discussed in journal/saturated-loops.md.
 const (
 	// Between these mean utilizations of a node's loops, the least interval between the iterations of each rises to maxBusyInterval.
 	minPacedUtilization, fullyPacedUtilization = 0.65, 0.8
