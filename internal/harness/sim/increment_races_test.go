@@ -277,3 +277,23 @@ func TestIncrementDoesNotRelyOnAStagedValue(t *testing.T) {
 		s.waitUntil("the end of the writer", writer.hasEnded)
 	})
 }
+
+// A shard tests the increments of one request in order, so a disk read delays the test of a row that it has granted.
+func TestWithdrawalCountsADepositBetweenItsGrantAndItsTest(t *testing.T) {
+	runScript(t, func(s *script) {
+		const uncachedKey, readLatency = "{0}uncached", 5 * settleTime
+		holder, blocker := s.holdIncrement(1, false) // It keeps the account in memory.
+		call := makeIncrementCall(-5)
+		call.keys, call.increments = []string{uncachedKey, accountKey}, append(call.increments, history.Increment{Key: uncachedKey, Delta: 1, Maximum: 1})
+		s.plan.cacheMissPercent, s.getNode(1).extraDiskLatency = 100, readLatency
+		withdrawal := s.beginCall(coordinatorNode, call)
+		s.waitUntil("the grants of the withdrawal", func() bool { return s.rows.lastGrants[withdrawal.Txn] != 0 })
+		s.plan.cacheMissPercent, s.getNode(1).extraDiskLatency = 0, 0
+		s.requireOutcome(model.OutcomeCommitted, s.beginCall(coordinatorNode, makeIncrementCall(10)))
+		require.False(s.t, withdrawal.hasEnded())
+		s.requireOutcome(model.OutcomeCommitted, withdrawal)
+		blocker.commitAfter(0)
+		s.requireOutcome(model.OutcomeCommitted, holder)
+		s.requireBalance(6)
+	})
+}

@@ -25,6 +25,7 @@ func (d loopDriver) SendFrame(to model.NodeID, lane wire.Lane, frame []byte, _ b
 	if lane == wire.LaneControl {
 		d.heartbeats.RecordFrame(to, frame, d.now)
 	}
+	d.rows.observeSentFrame(frame)
 	d.network.sendFrame(d.node, d.getNode(to), lane, frame)
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/verify"
 	"github.com/edgechase/edgechase/internal/verify/history"
@@ -28,8 +29,10 @@ type rowOracle struct {
 	// lostWriters has, for each key in serial order, those of them that did not commit.
 	lostWriters                    map[string][]*attempt
 	maxValueBytes, incrementCounts map[string]int
-	// lastGrants has the instant of each transaction's last new lock.
+	// lastGrants has the instant of each transaction's last new lock. An increment counts from its reply.
 	lastGrants map[model.TxnID]int64
+	// untestedIncrements has the number of each request that has the grant of an increment, and no reply yet.
+	untestedIncrements map[shardTxn]uint32
 	// lastInstant numbers events in true order, also within one reading of the clock.
 	lastInstant int64
 }
@@ -66,7 +69,7 @@ func newRowOracle(w *world) *rowOracle {
 	return &rowOracle{
 		world: w, versions: map[string][]*version{}, earlyReleases: map[shardTxn][]earlyRelease{}, grantEpochs: map[epochGrant]bool{},
 		lostWriters: map[string][]*attempt{}, lastGrants: map[model.TxnID]int64{}, maxValueBytes: map[string]int{}, sinkEpochs: map[sinkShard]uint64{},
-		incrementCounts: map[string]int{},
+		incrementCounts: map[string]int{}, untestedIncrements: map[shardTxn]uint32{},
 	}
 }
 
@@ -93,11 +96,36 @@ func (o *rowOracle) observeRecord(sink *eventSink, record *eventlog.Record) {
 	if record.Type == eventlog.Grant && !record.Carried && !record.IsReclaim() {
 		o.grantEpochs[epochGrant{record.Txn, strings.Clone(record.Key), epoch}] = true
 		o.lastGrants[record.Txn] = o.nextInstant()
+		if id := (shardTxn{record.Shard, record.Txn}); record.Mode == model.Increment {
+			o.untestedIncrements[id] = record.Request
+		} else if o.untestedIncrements[id] != record.Request {
+			delete(o.untestedIncrements, id)
+		}
 	}
 	if record.Type == eventlog.Release && record.Subtype == eventlog.ReleaseProposed {
 		id := shardTxn{record.Shard, record.Txn}
 		o.earlyReleases[id] = append(o.earlyReleases[id], earlyRelease{epoch, o.nextInstant()})
 		o.coverage[counterEarlyReleases]++
+	}
+}
+
+// observeSentFrame finds the replies to untestedIncrements. A shard tests an increment at any time between
+// its grant and that reply, and counts the increments that have committed meanwhile.
+func (o *rowOracle) observeSentFrame(frame []byte) {
+	if len(o.untestedIncrements) == 0 {
+		return
+	}
+	_, envelopes, _ := wire.ParseFrame(frame, nil) // network.deliverFrame reports an error.
+	for _, envelope := range envelopes {
+		if envelope.Kind != wire.KindLockReply {
+			continue
+		}
+		reply := message{Envelope: envelope}.decodePayload().(*wire.LockReply)
+		id := shardTxn{reply.Shard, reply.Wait.Txn}
+		if request, isUntested := o.untestedIncrements[id]; isUntested && reply.Wait.Request >= request {
+			o.lastGrants[id.txn] = o.nextInstant()
+			delete(o.untestedIncrements, id)
+		}
 	}
 }
 
