@@ -39,6 +39,8 @@ type connection struct {
 	transfers  transferClock
 	heartbeats heartbeatMonitor
 	pacer      *pacer
+	// onceCallSlots has an element for each pending attempt of RunStepsOnce.
+	onceCallSlots chan struct{}
 
 	// The services and streams are constant once isReady is set.
 	service pb.StoreServiceClient

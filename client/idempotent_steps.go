@@ -16,6 +16,9 @@ import (
 // MaxIdempotencyKeyBytes is the largest size of the key of RunStepsOnce.
 const MaxIdempotencyKeyBytes = 256
 
+// maxOnceCallsPerConnection is below a node's limit of 1,024 streams. These calls can wait for a holder that needs a new stream to commit.
+const maxOnceCallsPerConnection = 768
+
 // ErrKeyReused means that the key of RunStepsOnce was used with other steps. It also matches ErrInvalidArgument.
 var ErrKeyReused = fmt.Errorf("%w", ErrInvalidArgument)
 
@@ -35,8 +38,9 @@ type StepsResult struct {
 // the same result or *ConditionError, for the cluster's limits.request_retention. It uses only the Label, Class and Priority of options.
 // ConditionError.Row has at most 1,024 bytes of the value.
 //
-// It repeats the request after faults and overload, for up to six times Options.NodeTimeout. Any error other than a *ConditionError
-// and ErrInvalidArgument matches ErrOutcomeUnknown as well as its cause: call again with the same key and steps to learn the result.
+// It repeats the request after faults and overload, for up to six times Options.NodeTimeout, of which one attempt counts at most one.
+// Any error other than a *ConditionError and ErrInvalidArgument matches ErrOutcomeUnknown as well as its cause:
+// call again with the same key and steps to learn the result.
 func (c *Client) RunStepsOnce(ctx context.Context, idempotencyKey string, options TxnOptions, steps ...Step) (StepsResult, error) {
 	if idempotencyKey == "" {
 		return StepsResult{}, &LimitError{"idempotencyKey is empty"}
@@ -72,6 +76,12 @@ func (c *Client) RunStepsOnce(ctx context.Context, idempotencyKey string, option
 
 // runSteps returns neither a response nor an error after an operator's cancel, which must not be repeated.
 func (c *connection) runSteps(ctx context.Context, request *pb.RunStepsRequest, options ...grpc.CallOption) (*pb.RunStepsResponse, error) {
+	select {
+	case c.onceCallSlots <- struct{}{}:
+		defer func() { <-c.onceCallSlots }()
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
 	response, err := c.service.RunSteps(ctx, request, options...)
 	if status.Code(err) == codes.Canceled && ctx.Err() == nil && c.ctx.Err() == nil {
 		err = nil

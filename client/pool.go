@@ -129,6 +129,7 @@ func (p *pool) startConnection(address string) {
 	started := &connection{
 		address: address, position: failover.ComputeNodePosition(address),
 		queued: wakeup.NewSignal(), changed: p.changed, identity: &p.identity, pacer: newPacer(),
+		onceCallSlots: make(chan struct{}, maxOnceCallsPerConnection),
 	}
 	started.ctx, started.close = context.WithCancelCause(p.ctx)
 	started.unaryContext, started.cancelUnaryCalls = context.WithCancel(started.ctx)

@@ -45,8 +45,12 @@ func callLeader[Request, Response any](
 			return response, err
 		}
 		attemptContext, finishAttempt := chosen.startUnaryCall(ctx, unaryAttemptTimeouts*c.options.NodeTimeout, request)
+		startTime := time.Now()
 		response, err = method(chosen.connection, attemptContext, request)
 		finishAttempt()
+		if _, mayWaitForLocks := any(request).(*pb.RunStepsRequest); mayWaitForLocks {
+			deadline = deadline.Add(max(time.Since(startTime)-c.options.NodeTimeout, 0))
+		}
 		isTransient, converted := convertStatus(status.Convert(err))
 		switch {
 		case err != nil && ctx.Err() != nil:

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
@@ -51,7 +50,7 @@ func TestEveryListOfEveryRequestIsTruncated(t *testing.T) {
 				if method := methods.Get(index); !method.IsStreamingClient() { // Those requests are lists of calls, which are decoded one by one.
 					requireTruncatedLists(t, method.Input(), func(encoded []byte) protoreflect.Message {
 						request := dynamicpb.NewMessage(method.Input())
-						require.NoError(t, decodeRequest(mem.BufferSlice{mem.SliceBuffer(encoded)}, request))
+						require.NoError(t, decodeRequest(encoded, request))
 						return request
 					})
 				}

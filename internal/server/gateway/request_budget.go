@@ -66,26 +66,63 @@ func (b *requestBudget) wrapHandler(handler grpc.MethodHandler) grpc.MethodHandl
 		if err != nil {
 			return nil, convertReceiveError(err)
 		}
-		if byteCount > maxUnchargedBytes {
-			for _, credits := range []*semaphore.Weighted{findConnection(ctx).requestCredits, b.credits} {
-				if !credits.TryAcquire(byteCount) {
-					delayRefusal(ctx, stream, byteCount)
-					return nil, status.Errorf(codes.ResourceExhausted,
-						"a request of %d bytes exceeds the limit for pending requests: %d bytes per connection and %d per node; retry after a backoff",
-						byteCount, getConnectionRequestBytes(), memorybudget.Requests.GetBytes())
-				}
-				defer credits.Release(byteCount)
-			}
+		charge := requestCharge{connection: findConnection(ctx).requestCredits, node: b.credits}
+		defer charge.releaseCredits()
+		if !charge.tryRaise(byteCount) {
+			return nil, refuseRequest(ctx, stream, byteCount, byteCount)
 		}
 		return handler(service, ctx, func(request any) error {
 			data, err := stream.Read(int(byteCount))
-			if err == nil {
-				defer data.Free()
-				err = decodeRequest(data, request)
+			if err != nil {
+				return convertReceiveError(err)
 			}
-			return convertReceiveError(err)
+			encoded := data.Materialize()
+			data.Free()
+			// The limit lets any valid request fit the smallest budget.
+			if decodedBytes := min(estimateDecodedBytes(encoded, request.(proto.Message)), model.MaxMessageBytes); !charge.tryRaise(decodedBytes) {
+				return refuseRequest(ctx, stream, decodedBytes, 0)
+			}
+			return convertReceiveError(decodeRequest(encoded, request))
 		}, interceptor)
 	}
+}
+
+// requestCharge is the share of one request in the credits of its connection and its node.
+type requestCharge struct {
+	connection, node *semaphore.Weighted
+	byteCount        int64
+}
+
+// tryRaise requires that byteCount is at least the current charge. If it fails, nothing is charged.
+func (c *requestCharge) tryRaise(byteCount int64) bool {
+	addedBytes := byteCount - c.byteCount
+	if byteCount <= maxUnchargedBytes || addedBytes == 0 {
+		return true
+	}
+	if c.connection.TryAcquire(addedBytes) {
+		if c.node.TryAcquire(addedBytes) {
+			c.byteCount = byteCount
+			return true
+		}
+		c.connection.Release(addedBytes)
+	}
+	c.releaseCredits()
+	return false
+}
+
+func (c *requestCharge) releaseCredits() {
+	if c.byteCount > 0 {
+		c.connection.Release(c.byteCount)
+		c.node.Release(c.byteCount)
+		c.byteCount = 0
+	}
+}
+
+func refuseRequest(ctx context.Context, stream messageReader, byteCount, unreadBytes int64) error {
+	delayRefusal(ctx, stream, unreadBytes)
+	return status.Errorf(codes.ResourceExhausted,
+		"a request of %d bytes exceeds the limit for pending requests: %d bytes per connection and %d per node; retry after a backoff",
+		byteCount, getConnectionRequestBytes(), memorybudget.Requests.GetBytes())
 }
 
 // delayRefusal is the backoff of a client that has none, and whose repetitions would take its cores and its link from its admitted requests.
@@ -108,8 +145,8 @@ func delayRefusal(ctx context.Context, stream messageReader, byteCount int64) {
 	}
 }
 
-func decodeRequest(data mem.BufferSlice, request any) error {
-	encoded, err := truncateLists(data.Materialize(), request.(proto.Message))
+func decodeRequest(encoded []byte, request any) error {
+	encoded, err := truncateLists(encoded, request.(proto.Message))
 	if err != nil {
 		return err
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// maxUnaryCalls bounds a node's pending calls of RunSteps, each of which has a goroutine and up to maxUnchargedBytes.
-const maxUnaryCalls = 16 * maxStreamsPerConnection
+// getUnaryCallLimit bounds a node's pending calls of RunSteps, each of which has a goroutine and up to maxUnchargedBytes.
+func getUnaryCallLimit() int64 { return int64(memorybudget.Requests.GetBytes() / maxUnchargedBytes) }
 
 // RunSteps runs one transaction, on the event loop that would have this node's replica of its primary.
 func (s *storeService) RunSteps(ctx context.Context, source *pb.RunStepsRequest) (*pb.RunStepsResponse, error) {
@@ -25,8 +25,8 @@ func (s *storeService) RunSteps(ctx context.Context, source *pb.RunStepsRequest)
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	defer s.unaryCallCount.Add(-1)
-	if s.unaryCallCount.Add(1) > maxUnaryCalls {
-		return nil, status.Errorf(codes.ResourceExhausted, "the node has %d pending calls of RunSteps, the limit; retry after a backoff", maxUnaryCalls)
+	if limit := getUnaryCallLimit(); s.unaryCallCount.Add(1) > limit {
+		return nil, status.Errorf(codes.ResourceExhausted, "the node has %d pending calls of RunSteps, the limit; retry after a backoff", limit)
 	}
 	results := make(chan unary.Result, 1)
 	call := &unary.Call{Request: request, Done: func(result unary.Result) { results <- result }}

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -80,7 +79,7 @@ func TestOversizedListsOfACallAreNotDecoded(t *testing.T) {
 func TestOversizedKeysOfGetRowsAreNotDecoded(t *testing.T) {
 	var request pb.GetRowsRequest
 	encoded := repeatEncoding(t, &pb.GetRowsRequest{Keys: [][]byte{{1}}})
-	require.NoError(t, decodeRequest(mem.BufferSlice{mem.SliceBuffer(encoded)}, &request))
+	require.NoError(t, decodeRequest(encoded, &request))
 	require.Equal(t, model.MaxTxnLocks+1, len(request.Keys))
 }
 
