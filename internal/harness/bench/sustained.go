@@ -89,7 +89,8 @@ func isExempt(second int, faultTimes []time.Duration) bool {
 	})
 }
 
-// checkBacklog returns an empty string unless the median backlog of the last window of scheduledSeconds exceeds the peak of the first window, or of the first tenth of a longer run.
+// checkBacklog returns an empty string unless the median backlog of the last window of scheduledSeconds exceeds the peak of the first window.
+// In a longer run, that window ends with its first tenth.
 // The backlog is the transactions that were due and had not ended, wherever they waited.
 func (t *streamTimeline) checkBacklog(scheduledSeconds int, faultTimes []time.Duration) string {
 	var backlogs []uint64
@@ -103,7 +104,8 @@ func (t *streamTimeline) checkBacklog(scheduledSeconds int, faultTimes []time.Du
 	if len(backlogs) <= windowSeconds {
 		return ""
 	}
-	first, last := slices.Max(backlogs[:max(windowSeconds, len(backlogs)/baselineDivisor)]), findMedian(backlogs[len(backlogs)-windowSeconds:])
+	baselineEnd := max(windowSeconds, len(backlogs)/baselineDivisor)
+	first, last := slices.Max(backlogs[baselineEnd-windowSeconds:baselineEnd]), findMedian(backlogs[len(backlogs)-windowSeconds:])
 	if float64(last) <= float64(first)+max(maxBacklogGrowthSeconds*float64(arrivalCount)/float64(scheduledSeconds), 1) {
 		return ""
 	}

@@ -62,14 +62,18 @@ func TestSustained(t *testing.T) {
 
 func TestBacklogOfALongRunMayTakeItsFirstTenthToBecomeSteady(t *testing.T) {
 	const duration, interval = 10 * time.Minute, 100 * time.Millisecond
-	checkBacklog := func(latencyGrowth time.Duration) string {
+	checkBacklog := func(latencyGrowth, earlyDelay time.Duration) string {
 		var timeline streamTimeline
 		for arrival := time.Duration(0); arrival < duration; arrival += interval {
 			latency := 12*time.Second + time.Duration(float64(latencyGrowth)*float64(arrival)/float64(duration))
+			if arrival/time.Second == 15 {
+				latency += earlyDelay
+			}
 			timeline.addTransaction(&trace.Transaction{Start: arrival}, model.OutcomeCommitted, (arrival + latency).Microseconds())
 		}
 		return timeline.checkBacklog(int(duration/time.Second), nil)
 	}
-	require.Empty(t, checkBacklog(0))
-	require.Contains(t, checkBacklog(500*time.Millisecond), "the backlog grew")
+	require.Empty(t, checkBacklog(0, 0))
+	require.Contains(t, checkBacklog(500*time.Millisecond, 0), "the backlog grew")
+	require.Contains(t, checkBacklog(500*time.Millisecond, 2*time.Second), "the backlog grew", "an early peak must not hide the growth")
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/harness/knownissue"
-	"github.com/edgechase/edgechase/internal/verify"
 )
 
 // lagTest offers a fixed rate to five nodes, of whose disks it takes about two thirds.
@@ -76,15 +75,20 @@ func (l *lagTest) listSlowdowns() map[string]func(n *node) (heal func()) {
 // requireTimelyCyclesAfterACrash relies on the check of P3 in startLoadTraffic.
 func (l *lagTest) requireTimelyCyclesAfterACrash(t *testing.T) {
 	require.Empty(t, l.violations)
+	// The clients of a load assume that there is no fault. The crash may end only a victim that is open at that time.
+	var lossPrefixes []string
+	for txn := range l.flood.oracle.admissionTimes {
+		if l.locks.victims[txn] != nil {
+			lossPrefixes = append(lossPrefixes, fmt.Sprint(txn, " ended as LOCK_LOST; its abort record exists: true"))
+		} else { // The resolver may be about to record it.
+			lossPrefixes = append(lossPrefixes, fmt.Sprint(txn, " of class cycle ended as LOCK_LOST"))
+		}
+	}
 	l.faults.crashNode(l.nodes[1])
 	_, cycles := l.measure(t, 3*time.Second)
 	require.NotZero(t, cycles.Count)
-	// The clients of a load assume that there is no fault, but the crash of a resolver ends its victim as LOCK_LOST.
-	l.violations = slices.DeleteFunc(l.violations, func(violation Violation) bool {
-		return violation.Promise == verify.P9 && strings.Contains(fmt.Sprint(violation), "of class cycle ended as LOCK_LOST")
-	})
 	for _, violation := range l.violations {
-		require.Contains(t, fmt.Sprint(violation), "ended as LOCK_LOST; its abort record exists: true")
+		require.True(t, slices.ContainsFunc(lossPrefixes, func(prefix string) bool { return strings.HasPrefix(violation.Message, prefix) }), violation)
 	}
 	knownissue.ExpectIntermittentFailure(t, "A victim gets LOCK_LOST if its resolver fails just after the decision", func(t require.TestingT) {
 		require.Empty(t, l.violations)
