@@ -47,7 +47,7 @@ Generator µs per transaction, one run each unless a range is given. *Small:* 25
 | Loops 80% and processors 85% busy | Large | 59 | 53 | The p99 of commits rose from 25 to 44 ms. | No |
 | Each loop takes a fixed fifth of the shards | Large | 59 | 53 | A hot shard would have one loop. | No |
 
-**Wrong guess: that the cost is in copies and allocations.** `Txn` allocates a quarter of the bytes, which halves its time with 1 KB rows, but the generator gained most from fewer threads and page faults.
+**Wrong guess: that the cost is in copies and allocations.** `Txn` allocates a quarter of the bytes, which saves a third of its time with 1 KB rows, but the generator gained most from fewer threads and page faults.
 **Huge pages were [rejected before](long-runs.md)** for their first touches. The nodes' prefaulter has since been written, and now serves the generator too.
 
 ## Result
@@ -56,12 +56,15 @@ Generator µs per transaction, one run each unless a range is given. *Small:* 25
 
 | Version | Generator, µs | Of 0fdc673b |
 |---|---|---|
-| 0fdc673b, six runs | 77-79 | |
+| 0fdc673b, nine runs | 77-80 | |
 | 42e0a955 | 60, 62, 60 | 0.78 |
 | 88c64df2 | 57.5, 60.1, 59.3 | 0.75 |
-| With huge pages, one run of 8 s between two of 58.7 without | 49.5 | 0.63 |
+| **cd126dcb, with huge pages** | **49.7, 50.3, 50.3** | **0.64** |
 
-[docs/performance.md](../docs/performance.md#the-go-client) has the interfaces by row size. Another load filled the machine's disk during one of those three rounds; the runs of both versions that then failed are left out.
+The goal of 0.7 is met, and the target of 0.4 is missed. In the last series a lock call took 3.3-3.4 ms against 3.0-3.8, a commit 9.0 against 9.5-11.9, and the p99 of the schedule lag was 2.3 ms against 10-15.
+
+[docs/performance.md](../docs/performance.md#the-go-client) has the interfaces by row size, with both clients on the same nodes. With 1 KB rows they take about 0.65 times their earlier time, and with other sizes 0.7 to 0.95.
+An idle transaction takes 2.1-2.4 ms against 2.0-2.3. With rows of 1 MiB the rates were lower in seven of nine pairs, 50-117 against 82-136 a second. The new client always ran second, on a fuller store; that was not separated.
 
 ## A read of one row
 
