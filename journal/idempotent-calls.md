@@ -36,6 +36,8 @@ The price is a key of 1 KB in each message and log. Small transfers, 256 callers
 | With the record on the shard of the last row | 10,200-12,500 | 279-316 | 32 KB |
 
 So the long key costs about 12% of the call, and the additional shard about 20%. The profile is flat otherwise: gRPC's streams take about 14%, and the sort of long keys in the row store 6%.
+That sort now passes a common prefix once, and takes 0.14 µs per record and replica instead of 3.3-3.8.
+On a hot row the profile is as flat: the event loops have 44% of 238 µs, gRPC's goroutines 19%, and the Go scheduler 10%. No single change would close the gap.
 A row store that abbreviated the prefix is the next step, if records ever dominate a cluster.
 
 ## Expiry
@@ -47,6 +49,15 @@ snapshots, backups and the event log need no special case. The model shows that 
 
 Its calls hold their record and rows until `timers.coordinator`. A repetition ended 2.8 s after the pause, and the Python example's slowest payment took 3.0-3.5 s through kills and pauses of each node.
 A duplicate could end its original at once, since both are the same request. That needs a new shard message, and would not free the rows of the node's other calls. It was not built.
+
+## Calls that wait
+
+Other unary calls are short, and the bounds that this one inherited assumed that.
+
+| Case | Result | Now |
+|---|---|---|
+| 2,000 blocked calls of 9,999 steps, 80 KB each | 6.7 GB on the node. 6,000 calls of 1,500 steps were below the size that is charged, and took 2.5 GB. | Each step is charged before it is decoded. A node with 512 MiB stays within them. |
+| 1,024 blocked `RunStepsOnce` on one connection | Their holder could not open the stream for its large commit. No detector sees that cycle. | The client leaves 256 streams free. A connection of their own would double the connections and their health checks. |
 
 ## Wrong guesses
 

@@ -33,13 +33,17 @@ func (a *arena) sortFromOffset(items, scratch []sortItem, offset int) {
 		items[index].digit = binary.BigEndian.Uint64(digit[:])
 	}
 	sortByDigit(items, scratch)
-	for len(items) > 0 {
+	for itemCount := len(items); len(items) > 0; {
 		count, newest := 1, items[0].entry
 		for ; count < len(items) && items[count].digit == items[0].digit; count++ {
 			newest = max(newest, items[count].entry)
 		}
 		if count > 1 && byte(items[0].digit) > digitBytes {
-			a.sortFromOffset(items[:count], scratch, offset+digitBytes)
+			nextOffset := offset + digitBytes
+			if count == itemCount {
+				nextOffset = a.findCommonPrefixEnd(items, nextOffset)
+			}
+			a.sortFromOffset(items[:count], scratch, nextOffset)
 		} else {
 			for index := range count {
 				items[index].entry = newest
@@ -47,6 +51,22 @@ func (a *arena) sortFromOffset(items, scratch []sortItem, offset int) {
 		}
 		items = items[count:]
 	}
+}
+
+// findCommonPrefixEnd lets a long prefix, as that of request records, cost one pass. The keys of items must be equal before offset.
+func (a *arena) findCommonPrefixEnd(items []sortItem, offset int) int {
+	prefix, _ := a.getEntry(items[0].entry)
+	for index := 1; index < len(items) && len(prefix) > offset; index++ {
+		a.prefetchAhead(items, index)
+		if key, _ := a.getEntry(items[index].entry); !bytes.HasPrefix(key[offset:], prefix[offset:]) {
+			end := offset
+			for end < len(key) && key[end] == prefix[end] {
+				end++
+			}
+			prefix = prefix[:end]
+		}
+	}
+	return len(prefix)
 }
 
 // sortByDigit is a radix sort that skips the bytes in which all digits are equal.
