@@ -12,6 +12,7 @@ import (
 // Generator is a trace.Source that merges the streams of a workload.
 type Generator struct {
 	random     *rand.Rand
+	seed       uint64
 	rate       float64 // of this part
 	duration   time.Duration
 	shardCount int

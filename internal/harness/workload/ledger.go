@@ -45,7 +45,7 @@ func addLedger(g *Generator, p *parameters) {
 
 // buildTransfer locks the accounts in the order in which they are drawn, so adds between hot accounts can deadlock.
 func (l *ledger) buildTransfer(s *scenario) {
-	receiptKey := s.makePrivateKey(0, false)
+	receiptKey := s.makePrivateKey(int(s.seed), false) // Runs with different seeds can share a table.
 	s.addLock(receiptKey, model.Exclusive)
 	s.addStep(trace.Step{Op: trace.OpAdd, Key: receiptKey, ValueBytes: l.documentBytes, IsInsert: true})
 	rows := drawDistinctRows(s, l.accounts, minLockCount)

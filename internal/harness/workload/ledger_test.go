@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -30,4 +31,20 @@ func TestLedgerMatchesItsDescription(t *testing.T) {
 	require.InEpsilon(t, 0.05*rate*seconds, lockCounts["{200}ledger0/fee0"], 0.1)
 	// The first of 10 million ranks has 5.5% of the weight, and each transfer draws two.
 	require.InEpsilon(t, 0.108*rate*seconds, lockCounts["{0}ledger0/0"], 0.1)
+}
+
+func TestLedgerRunsWithDifferentSeedsInsertDifferentRowsIntoOneTable(t *testing.T) {
+	isInserted := map[string]bool{}
+	for _, seed := range []uint64{1, 2, math.MaxUint64} {
+		options := Options{Name: "ledger", Rate: 100, Duration: time.Second, Seed: seed, Parameters: map[string]string{"table": "account1"}}
+		for _, transaction := range collectTransactions(t, makeGenerator(t, options, "1/1")) {
+			for _, step := range transaction.Steps {
+				if step.IsInsert {
+					require.False(t, isInserted[step.Key], "seed %d inserts %s again", seed, step.Key)
+					isInserted[step.Key] = true
+				}
+			}
+		}
+	}
+	require.Greater(t, len(isInserted), 200)
 }

@@ -126,6 +126,7 @@ func (d definition) build(options Options, shardCount int, part trace.Part) (*Ge
 	values := &parameters{given: options.Parameters}
 	generator := &Generator{
 		random:      rand.New(rand.NewPCG(options.Seed, uint64(part.Index()))),
+		seed:        options.Seed,
 		rate:        options.Rate / float64(part.Count()),
 		duration:    options.Duration,
 		shardCount:  shardCount,
