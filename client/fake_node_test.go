@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -47,6 +48,9 @@ type fakeNode struct {
 	pingCount   atomic.Uint64
 	// backlogCount is the number of queued calls that the last ping has reported.
 	backlogCount atomic.Uint32
+	// resumes has the *pb.Resume of each resumed handle, and committedResume that of the last one that has committed.
+	resumes         sync.Map
+	committedResume atomic.Pointer[pb.Resume]
 
 	hasHadStream, isFirstStreamClosed atomic.Bool
 }
@@ -54,7 +58,8 @@ type fakeNode struct {
 // start serves on a free port, or again on the previous one.
 func (n *fakeNode) start(t testing.TB) {
 	if n.address == "" {
-		n.address = "127.0.0.1:0"
+		// The node of a parallel test can get the port of a stopped one. Its cluster ID must differ.
+		n.address, n.clusterID = "127.0.0.1:0", cmp.Or(n.clusterID, t.Name())
 	}
 	listener, err := net.Listen("tcp", n.address)
 	require.NoError(t, err)
@@ -141,8 +146,15 @@ func (n *fakeNode) answerCall(call *pb.Call) *pb.Reply {
 	for _, key := range call.Keys {
 		reply.Rows, reply.ResumeState = append(reply.Rows, &pb.Row{Value: key, Exists: true}), []byte("grant")
 	}
+	if call.Resume != nil && call.Begin {
+		n.resumes.Store(call.Handle, call.Resume)
+		reply.TxnId = call.Resume.TxnId
+	}
 	if call.Operation == pb.Operation_OPERATION_COMMIT {
 		reply.Outcome = pb.Outcome_OUTCOME_COMMITTED
+		if resume, isResumed := n.resumes.Load(call.Handle); isResumed {
+			n.committedResume.Store(resume.(*pb.Resume))
+		}
 	}
 	if call.Operation == pb.Operation_OPERATION_RESUME {
 		return nil

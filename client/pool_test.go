@@ -38,13 +38,34 @@ func connectToOneOfTwo(t *testing.T) (store *client.Client, txn *client.Txn, act
 	return store, txn, active, spare
 }
 
+// requireCommitAfterResume commits txn, and requires that node has resumed it with its grant.
+func requireCommitAfterResume(t *testing.T, txn *client.Txn, node *fakeNode) {
+	t.Helper()
+	require.NoError(t, txn.Commit(t.Context()))
+	resume := node.committedResume.Load()
+	require.Equal(t, "grant", string(resume.GetState()))
+	require.Equal(t, txn.ID(), resume.GetTxnId())
+	require.EqualValues(t, 1, resume.GetGeneration())
+}
+
 func TestPausedNodeIsReplacedAndItsTransactionsMove(t *testing.T) {
 	store, txn, active, spare := connectToOneOfTwo(t)
 	active.pause.Lock()
 	waitUntilUsed(t, store, spare)
 	active.pause.Unlock()
-	require.NoError(t, txn.Commit(t.Context()))
+	requireCommitAfterResume(t, txn, spare)
 	waitUntilDisconnected(t, active)
+}
+
+func TestPausedNodeWithoutTransactionsIsReplacedUntilItResumes(t *testing.T) {
+	store, txn, active, spare := connectToOneOfTwo(t)
+	require.NoError(t, txn.Commit(t.Context()))
+	active.pause.Lock()
+	require.Eventually(t, func() bool { return spare.pingCount.Load() > 0 }, testTimeout, 10*time.Millisecond)
+	waitUntilUsed(t, store, spare)
+	active.pause.Unlock()
+	waitUntilDisconnected(t, spare)
+	waitUntilUsed(t, store, active)
 }
 
 func TestDrainingNodeKeepsItsOpenTransactions(t *testing.T) {
@@ -59,7 +80,7 @@ func TestStoppedNodeIsReplacedAndItsTransactionsMove(t *testing.T) {
 	store, txn, active, spare := connectToOneOfTwo(t)
 	active.server.Stop()
 	waitUntilUsed(t, store, spare)
-	require.NoError(t, txn.Commit(t.Context()))
+	requireCommitAfterResume(t, txn, spare)
 }
 
 func TestCommitAfterTheStopOfTheOnlyNodeHasLostItsLocks(t *testing.T) {
