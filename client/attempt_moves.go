@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"errors"
 	"time"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
@@ -29,8 +31,16 @@ func (a *attempt) continueElsewhere() {
 		return true
 	}
 	if tried := a.client.pool.routes.Load(); !a.isResolving && !tryResume(tried) && a.stopWait == nil {
-		a.retryWithNextRoutes(tried, time.Now().Add(a.client.options.NodeTimeout), tryResume, func(error) { a.abandonCall() })
+		a.retryWithNextRoutes(tried, time.Now().Add(a.client.options.NodeTimeout), tryResume, a.abandonResume)
 	}
+}
+
+// abandonResume takes the error that has ended the wait for a usable node.
+func (a *attempt) abandonResume(waitErr error) {
+	if errors.Is(waitErr, ErrClosed) {
+		a.cancelErr = cmp.Or(a.cancelErr, waitErr)
+	}
+	a.abandonCall()
 }
 
 // startMove leaves a node that still answers, if that cannot fail.

@@ -6,11 +6,16 @@ import (
 	"sync"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/prefetch"
 )
 
-// prefetchedReplyCount is how many attempts ahead a Pipeline loads, so that their cache misses overlap.
-const prefetchedReplyCount = 8
+const (
+	// prefetchedReplyCount is how many attempts ahead a Pipeline loads, so that their cache misses overlap.
+	prefetchedReplyCount = 8
+	// A reply above maxBatchedReplyBytes gets a pooled buffer, because a replyBatch never shrinks.
+	maxBatchedReplyBytes = 4 << 10
+)
 
 // Pipeline runs transactions with callbacks on the caller's event loop. It needs no goroutine
 // per transaction, which saves most of the client's CPU time when thousands are open.
@@ -31,7 +36,7 @@ type Pipeline struct {
 	borrowsValues bool
 }
 
-// replyBatch has at most one reply for each call. They point into data, or into an earlier version of it.
+// replyBatch has at most one reply for each call. The small ones point into data, or into an earlier version of it.
 type replyBatch struct {
 	replies []queuedReply
 	data    []byte
@@ -55,10 +60,16 @@ func (c *Client) NewPipeline(post func(callback func())) (*Pipeline, error) {
 func (p *Pipeline) BorrowValues() { p.borrowsValues = true }
 
 func (p *Pipeline) queueReply(reply queuedReply) {
+	isLarge := len(reply.encoded) > maxBatchedReplyBytes
+	if isLarge {
+		reply.encoded = bufferpool.Clone(reply.encoded)
+	}
 	p.mutex.Lock()
 	inbox, start := &p.inbox, len(p.inbox.data)
-	inbox.data = append(inbox.data, reply.encoded...)
-	reply.encoded = inbox.data[start:]
+	if !isLarge {
+		inbox.data = append(inbox.data, reply.encoded...)
+		reply.encoded = inbox.data[start:]
+	}
 	inbox.replies = append(inbox.replies, reply)
 	isFirst := len(inbox.replies) == 1
 	p.mutex.Unlock()
@@ -83,7 +94,9 @@ func (p *Pipeline) deliverReplies() {
 			prefetch.LoadObject(group[index].attempt)
 		}
 		for index := range group {
-			group[index].deliver(&p.reply)
+			if group[index].deliver(&p.reply); len(group[index].encoded) > maxBatchedReplyBytes {
+				bufferpool.Release(group[index].encoded)
+			}
 			group[index] = queuedReply{}
 		}
 	}

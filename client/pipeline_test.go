@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"bytes"
+	"runtime"
 	"testing"
 	"time"
 
@@ -107,19 +109,22 @@ func TestAsyncCallsEndWhenTheNodeFails(t *testing.T) {
 	t.Parallel()
 	node := newNodeWithOnlyFirstReplies()
 	node.outcome.Store(int32(pb.Outcome_OUTCOME_COMMITTED))
-	store := connectToFakes(t, client.Options{NodeTimeout: 5 * time.Second, OutcomeTimeout: time.Minute}, node)
+	const nodeTimeout = 5 * time.Second
+	store := connectToFakes(t, client.Options{NodeTimeout: nodeTimeout, OutcomeTimeout: time.Minute}, node)
 	waiting, idle, committing := newAsyncDriver(t, store), newAsyncDriver(t, store), newAsyncDriver(t, store)
 	for _, driver := range []*asyncDriver{waiting, idle, committing} {
 		require.NoError(t, driver.lockKeys("key"))
 	}
 	waiting.Lock([]string{"other"}, client.Exclusive, client.LockOption{})
 	committing.Commit(oneWrite)
+	stopTime := time.Now()
 	node.server.Stop()
 	(<-committing.callbacks)() // Each then waits for another node.
 	(<-idle.callbacks)()
 	idle.Lock([]string{"other"}, client.Exclusive, client.LockOption{})
 	require.ErrorIs(t, waiting.waitForResult(), client.ErrUnavailable)
 	require.ErrorIs(t, idle.waitForResult(), client.ErrLockLost)
+	require.WithinRange(t, time.Now(), stopTime.Add(nodeTimeout), stopTime.Add(2*nodeTimeout), "the calls wait one NodeTimeout")
 	(<-committing.callbacks)()
 
 	waiting.Begin(client.TxnOptions{})
@@ -133,6 +138,29 @@ func TestAsyncCallsEndWhenTheNodeFails(t *testing.T) {
 	require.ErrorIs(t, waiting.waitForResult(), client.ErrClosed)
 	waiting.Begin(client.TxnOptions{})
 	require.ErrorIs(t, waiting.lockKeys("key"), client.ErrClosed)
+}
+
+func TestCloseEndsAsyncCallsThatWaitForANode(t *testing.T) {
+	t.Parallel()
+	node := newNodeWithOnlyFirstReplies()
+	store := connectToFakes(t, client.Options{NodeTimeout: time.Hour, OutcomeTimeout: time.Hour}, node)
+	waiting, idle, committing, beginning := newAsyncDriver(t, store), newAsyncDriver(t, store), newAsyncDriver(t, store), newAsyncDriver(t, store)
+	for _, driver := range []*asyncDriver{waiting, idle, committing} {
+		require.NoError(t, driver.lockKeys("key"))
+	}
+	waiting.Lock([]string{"other"}, client.Exclusive, client.LockOption{})
+	committing.Commit(oneWrite)
+	node.server.Stop()
+	for _, driver := range []*asyncDriver{waiting, idle, committing} {
+		(<-driver.callbacks)()
+	}
+	idle.Commit(oneWrite)
+	beginning.Lock([]string{"key"}, client.Exclusive, client.LockOption{})
+	store.Close()
+	for _, driver := range []*asyncDriver{waiting, idle, beginning} {
+		require.ErrorIs(t, driver.waitForResult(), client.ErrClosed)
+	}
+	require.ErrorIs(t, committing.waitForResult(), client.ErrOutcomeUnknown, "the node may have received the commit")
 }
 
 func TestResultOfARefusedCallArrivesInALaterCallback(t *testing.T) {
@@ -181,4 +209,44 @@ func TestLargeAsyncStepsWaitForTheUploadWindow(t *testing.T) {
 	canceled.Cancel()
 	require.ErrorIs(t, canceled.waitForResult(), client.ErrCanceled)
 	require.ErrorIs(t, startCall(time.Now()).waitForResult(), client.ErrOverloaded)
+}
+
+// It is not parallel, because it measures the heap.
+func TestPipelineRetainsNoBurstOfLargeReplies(t *testing.T) {
+	const txnCount = 100
+	value := make([]byte, client.MaxValueBytes)
+	node := &fakeNode{intercept: func(call *pb.Call, reply *pb.Reply) *pb.Reply {
+		if call.Label == "large" {
+			reply.Rows[0].Value = value
+		}
+		return reply
+	}}
+	store, callbacks := connectToFakes(t, client.Options{}, node), make(chan func(), txnCount)
+	pipeline, err := store.NewPipeline(func(callback func()) { callbacks <- callback })
+	require.NoError(t, err)
+	initialBytes, resultCount := measureHeapBytes(), 0
+	for range txnCount {
+		txn := pipeline.NewTxn(func(rows []client.Row, err error) {
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(value, rows[0].Value))
+			resultCount++
+		})
+		txn.Begin(client.TxnOptions{Label: "large"})
+		txn.Lock([]string{"key"}, client.Shared, client.LockOption{})
+		_, err := store.Begin(client.TxnOptions{}).Get(t.Context(), "key") // Its reply follows that of txn.
+		require.NoError(t, err)
+	}
+	for resultCount < txnCount {
+		(<-callbacks)()
+	}
+	require.Less(t, measureHeapBytes()-initialBytes, int64(txnCount*len(value)/4))
+	runtime.KeepAlive(pipeline)
+}
+
+func measureHeapBytes() int64 {
+	runtime.GC()
+	runtime.GC() // The first moves the content of each sync.Pool to its victim cache.
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
 }
