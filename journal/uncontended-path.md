@@ -10,6 +10,18 @@ The goals are 0.75 times the CPU time of 0fdc673b with 1 KB rows, and 0.8 times 
 **These changes save about an eighth of a saturated commit with small rows, and a twentieth with 1 KB rows. By themselves they meet neither goal.**
 A commit of small rows allocates half the bytes. The protocol is unchanged.
 
+**With the other changes up to 0d237629, both goals are still missed.** `scripts/measure-commit-cost.sh` on five nodes and 32 cores, three alternated runs of 10 s, without `verify`.
+Each version used its own generator. The host made the cores wait for 1-6% of each run.
+
+| Server CPU per commit, µs (thousands of commits a second) | 0fdc673b | 0d237629 | Ratio of the medians | With profile-guided optimization |
+|---|---|---|---|---|
+| Small rows, closed loop | 92-97 (183-196) | 77-81 (218-235) | **0.83** | 74-84 (193-243) |
+| Documents, closed loop | 252-257 (74-79) | 234-254 (81-92) | **0.95** | 226-239 (87-93) |
+| `gollard`, 70,000/s offered | 376-389 (48-50) | 302-336 (57-66) | **0.81** | 279-318 (61-65) |
+
+0fdc673b was further overloaded in the last row. Another comparison at that rate, over whole runs on new clusters, had 303-307 µs for it and 313-314 for cd126dcb.
+That row now allocates 6.3-8.7 KB a commit instead of 38-40, and writes 7.8-8.0 KB instead of 7.2-8.5.
+
 ## What a transfer does
 
 `BenchmarkCommit` in `internal/engine` runs several nodes on one goroutine, without sockets or files. Its transfer locks three rows in three calls, and writes two.
@@ -55,6 +67,7 @@ Server CPU per commit through `tools/clientcost`, with only these changes, as ra
 
 With `gollard` at 2,000/s, three alternated runs, a commit had a p50 of 2.2-2.3 ms against 2.3-2.4 before, and a victim waited 3.1-3.5 ms against 3.3-3.6.
 The p99 of a commit was 6, 16 and 16 ms against 7, 8 and 7, on a disk that other loads shared.
+Four more pairs on a busy machine had 14-23 ms against 12-25, and a p50 of 3.0-4.2 ms against 2.6-4.6.
 
 ### Reuse without reference counts
 
@@ -70,7 +83,7 @@ Now 60 seeds of the simulator fail for three of five such builds. Those without 
 | Option | Result |
 |---|---|
 | A loop delivers its messages to itself after each slice, not at the end of the round. A call to a local shard then completes in one round, like a function call. | Paired: 1.01 in a closed loop, and 0.98 with `gollard`. At 55,000/s, a transfer's p50 was 22, 22 and 28 ms against 16, 17 and 27. |
-| Profile-guided optimization | 0.86 for the cached benchmark. Paired: 0.93 in a closed loop, and 1.00 with `gollard`. Each cold build takes 6 core-minutes. |
+| Profile-guided optimization | 0.86 for the cached benchmark. Paired: 0.93 in a closed loop, and 1.00 with `gollard`. On 32 cores, 0.95-0.99, within the noise. Each cold build takes 6 core-minutes. |
 | A direct call without encoding | Not built. Encoding, queueing and decoding local lock calls take about 8% of the server, of which perhaps 60% could go. Its misses could no longer overlap with those of other calls. |
 | Placing a coordinator on the loop of its first shard | The Go client already does. |
 | Fewer commands per cross-shard commit | `CommitPrepared` and `ForgetDecision` already share later entries. |
