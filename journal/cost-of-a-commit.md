@@ -3,7 +3,7 @@
 ## Problem
 
 At 0fdc673b a commit of `gollard` with 1 KB rows takes 213 µs of CPU, summed over its three replicas, allocates 38 KB and writes 8.7 KB to disk.
-A prototype with sockets, three synced logs and two-phase commit takes 18 µs. [cpu-per-commit.md](cpu-per-commit.md) has the earlier work, on small rows, and [uncontended-path.md](uncontended-path.md) later work.
+A prototype with sockets, three synced logs and two-phase commit takes 18 µs. [cpu-per-commit.md](cpu-per-commit.md) has the earlier work, on small rows, and [uncontended-path.md](uncontended-path.md) and [saturated-loops.md](saturated-loops.md) later work.
 
 ## Result
 

@@ -46,3 +46,46 @@ The interval rises from 0 to 2 ms as the mean utilization of a node's loops rise
 **That version halved a hot row's rate** on nodes with one loop, from 16,000 to 8,200 commits a second. The row passes on with each message of the loop to itself, and those waited too. They now end the wait.
 In three runs on a machine whose host took half of the time, the row then had 6,400-7,300 with the interval, 6,300-7,500 without, and 6,700-8,500 at 0fdc673b.
 On a quiet machine bd8051b4 had 13,300-16,000 against 15,600-17,300 at 0fdc673b, so the loss of 15% in [hot-row-fixes.md](hot-row-fixes.md) showed in one run of three.
+**The kept version gains less than the table shows.** It made 0.13 iterations per commit, against 0.19 without the interval and 0.09 before that fix. Its CPU time was measured only on the disturbed machine, which ranks nothing.
+
+## By stage
+
+`perf` on all nodes, in percent; one run each. A sample counts for the first row that its stack matches.
+The first two columns are bd8051b4 with five nodes on 32 cores. The last is a later commit, with the first version of the interval, on three nodes and ten cores of another processor. So it shows no gain or loss.
+
+| Stage | Small rows, closed loop | Documents, `gollard` at 80,000/s | Documents, `gollard` at 36,500/s |
+|---|---|---|---|
+| Compression: log; value files | 2.2; 0 | 7.1; 8.2 | 5.1; 4.9 |
+| Page faults, allocation, pools and collection | 5.4 | 5.6 | 4.2 |
+| Checkpoints: sorting, sweeps and tables | 1.4 | 5.9 | 4.5 |
+| Their files, ingestions and compactions | 2.7 | 4.9 | 6.6 |
+| Dirty rows and row cache | 5.7 | 3.1 | 3.8 |
+| Event log | 1.7 | 2.1 | 3.3 |
+| Raft log | 3.8 | 2.6 | 5.5 |
+| Peer sockets and links | 7.5 | 8.1 | 8.0 |
+| gRPC | 4.2 | 4.5 | 3.5 |
+| Apply | 6.0 | 3.8 | 4.4 |
+| Shard, coordinator and detector | 35.6 | 25.5 | 24.3 |
+| Raft and credits | 9.4 | 7.2 | 10.0 |
+| Loop and Go schedulers | 13.9 | 10.9 | 11.2 |
+| **Per commit: µs; bytes allocated; bytes written** | 118; 4,500; 900 | 236; 9,400; 6,800 | 178; 5,700; 7,200 |
+
+## Smaller changes
+
+None was timed by itself. Each share is that of the code which it shortens, and so an upper bound.
+
+| Change | Share before |
+|---|---|
+| A sweep pauses while the files are mostly live. That helps a store that inserts, and not one that only overwrites. | 2.1%; 5.4% on twelve machines |
+| A checkpoint reads its pages in turns, and does not look behind each value for padding. | 1.2%; 3.2% on twelve machines |
+| Value files are written in pieces of 128 KiB instead of 32. | 1.2% |
+| The TLS records of a packet share one system call. | 4%, measured without TLS |
+
+## What stands in the way
+
+- **Compression is the only large item,** at 10 to 15% with documents. MinLZ without entropy coding takes 0.8 µs per KB instead of 1.8 in value files, and about the same in the log, but leaves 80% and 69% instead of 56% and 49%.
+  Blocks of 16 KB take 1.5 µs and leave 53%, but double the bytes of each cache miss. Compressing once needs a dictionary, and Zstandard with one takes 11 µs per KB: about as much as all six passes.
+- **No copy of a value has over 0.5%,** and all of them 5.8%. Dirty rows that refer to the log's buffers would move the write to cold memory, not remove it.
+- **The runtime's monitor thread takes 2.7%.** It probably polls because blocking file calls make it take processors. Only a private function of the runtime avoids that.
+- **Followers repeat the leader's sorting, sweeps and compression,** which is a tenth of the total by arithmetic. Shipping finished checkpoints would save that, and add a third to the bytes on the links.
+- Not tried: packets per commit on hundreds of machines, and pacing the sockets on real links.
