@@ -232,7 +232,7 @@ func (p *planner) listMovableShards(yield func(*shardSample, shardCost) bool) {
 }
 
 func (p *planner) handleOffer(from model.NodeID, received *offer) {
-	if p.intake.isFull() || assessMove(received.Shard, received.Cost, &received.Source, &p.own)[received.Reason] == 0 {
+	if p.intake.isFull(received.Reason) || assessMove(received.Shard, received.Cost, &received.Source, &p.own)[received.Reason] == 0 {
 		return
 	}
 	cost := convertCost(received.Cost, &received.Source, &p.own)

@@ -112,10 +112,10 @@ func (p *persistence) allows(cause reason) bool {
 }
 
 // A node takes at most maxRoundMoveCount shards in one round, and after the first only until they cost maxRoundCost.
-// A new leader has a cold cache, so a node that has just returned gets its load gradually.
+// A new leader has a cold cache, so a node that has just returned gets its load gradually. Relief cannot wait for that.
 const (
-	maxRoundMoveCount = 12
-	maxRoundCost      = 0.1
+	maxRoundMoveCount, maxRoundCost   = 8, 0.05
+	maxReliefMoveCount, maxReliefCost = 16, 0.2
 )
 
 // intake counts the shards that a node has taken in the current round.
@@ -124,12 +124,17 @@ type intake struct {
 	cost  float64
 }
 
-func (i *intake) isFull() bool { return i.count >= maxRoundMoveCount || i.cost >= maxRoundCost }
+func (i *intake) isFull(cause reason) bool {
+	if cause == reasonRelief {
+		return i.count >= maxReliefMoveCount || i.cost >= maxReliefCost
+	}
+	return i.count >= maxRoundMoveCount || i.cost >= maxRoundCost
+}
 
 // hasRoomFor limits a source to a part of a difference in leaders, because the target's other peers see that difference too.
 func (i *intake) hasRoomFor(cause reason, gain float64) bool {
 	const surplusPerMove = 4
-	return !i.isFull() && (cause != reasonCount || float64(surplusPerMove*i.count) < gain)
+	return !i.isFull(cause) && (cause != reasonCount || float64(surplusPerMove*i.count) < gain)
 }
 
 func (i *intake) addShard(cost shardCost) {

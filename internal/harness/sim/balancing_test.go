@@ -86,7 +86,7 @@ func TestNodeOfHalfSpeedGetsFewerLeaders(t *testing.T) {
 func TestLeadersAvoidASlownessThatMoves(t *testing.T) {
 	traffic := startBalancedCluster(t, "")
 	traffic.saturate()
-	evenRate, start := traffic.measureCommitRate(3*time.Second), traffic.readUsage()
+	evenRate, start := traffic.measureCommitRate(8*time.Second), traffic.readUsage()
 	for _, slow := range traffic.nodes[:3] {
 		slow.extraCPUPercent = 100
 		traffic.runFor(10 * time.Second)
