@@ -213,21 +213,24 @@ func TestLeaderAmongIdleFollowersIsNotSlowForASurgeOfItsOwnWork(t *testing.T) {
 	require.Equal(t, []model.NodeID{1}, c.listNodes(Avoided))
 }
 
+// A busy loop that runs for 10 ms at a time reaches its timers only after several pauses, and so skips ticks.
 func TestNodeThatRunsATenthOfTheTimeIsAvoidedSoon(t *testing.T) {
-	var avoidanceTimes []time.Duration
-	for seed := range uint64(40) {
-		c, random := newTestCluster(t, 5, 10), rand.New(rand.NewPCG(seed, 0))
-		starved, startTime := c.getNode(1), c.now
-		for ; starved.GetStatus().Level != Avoided && c.now-startTime < 10*time.Second; c.runFor(stepTime) {
-			if c.now >= starved.resumeTime+10*time.Millisecond {
-				starved.resumeTime = c.now + time.Duration(45+random.IntN(90))*time.Millisecond
+	for minPauseMillis, maxTime := range map[int]time.Duration{45: 2 * time.Second, 180: 1300 * time.Millisecond} {
+		var avoidanceTimes []time.Duration
+		for seed := range uint64(40) {
+			c, random := newTestCluster(t, 5, 10), rand.New(rand.NewPCG(seed, 0))
+			starved, startTime := c.getNode(1), c.now
+			for ; starved.GetStatus().Level != Avoided && c.now-startTime < 10*time.Second; c.runFor(stepTime) {
+				if c.now >= starved.resumeTime+10*time.Millisecond {
+					starved.resumeTime = c.now + time.Duration(minPauseMillis+random.IntN(90))*time.Millisecond
+				}
 			}
+			avoidanceTimes = append(avoidanceTimes, c.now-startTime)
 		}
-		avoidanceTimes = append(avoidanceTimes, c.now-startTime)
+		slices.Sort(avoidanceTimes)
+		t.Logf("pauses from %d ms: median %v, maximum %v", minPauseMillis, avoidanceTimes[len(avoidanceTimes)/2], slices.Max(avoidanceTimes))
+		require.Less(t, slices.Max(avoidanceTimes), maxTime)
 	}
-	slices.Sort(avoidanceTimes)
-	t.Logf("median %v, maximum %v", avoidanceTimes[len(avoidanceTimes)/2], slices.Max(avoidanceTimes))
-	require.Less(t, slices.Max(avoidanceTimes), 2*time.Second)
 }
 
 func TestFlappingNodeIsAvoidedBeforeItsThirdOutage(t *testing.T) {

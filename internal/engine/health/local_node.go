@@ -7,11 +7,16 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
+// A tick that follows skipped ones counts up to maxTickWeight times, or the most starved node would be the last to be avoided.
+// It still takes three pauses to move a median.
+const maxTickWeight = 2
+
 // localNode combines the samples of a node's event loops.
 type localNode struct {
 	// cpuWaits has the wait of each tick, and meanCPUWaits the mean of the period before it.
 	cpuWaits, meanCPUWaits, syncs, lags sampleWindow
 	lateness                            latenessMeter
+	tickWeight                          int        // of the last tick
 	throughput                          throughput // a moving average
 	// usualFrameCount is a longer moving average than throughput.FrameCount.
 	usualFrameCount float64
@@ -51,9 +56,17 @@ func (n *localNode) addLoopSample(loopIndex int, sample *loopSample) {
 }
 
 func (n *localNode) finishTick(now, runQueueWait time.Duration, logBytes int64) {
-	n.cpuWaits.addSample(max(now-n.nextTickTime, runQueueWait))
-	n.meanCPUWaits.addSample(max(n.lateness.finishTick(max(now-n.nextTickTime, 0), n.cpuWaits.upperQuartile >= minLateness), runQueueWait))
-	frameCount := n.frameCount / int64(1+max(now-n.nextTickTime, 0)/tickInterval) // A pause skips ticks.
+	lateness := max(now-n.nextTickTime, 0)
+	elapsedTicks := 1 + int(lateness/tickInterval) // A pause skips ticks.
+	n.tickWeight = min(elapsedTicks, maxTickWeight)
+	for range n.tickWeight {
+		n.cpuWaits.addSample(max(lateness, runQueueWait))
+	}
+	meanLateness := n.lateness.finishTick(lateness, n.cpuWaits.upperQuartile >= minLateness)
+	for range n.tickWeight {
+		n.meanCPUWaits.addSample(max(meanLateness, runQueueWait))
+	}
+	frameCount := n.frameCount / int64(elapsedTicks)
 	n.nextTickTime = now - now%tickInterval + tickInterval
 	// A tick without a sync shows nothing about the disk, so only one per second counts.
 	if n.idleTicks++; n.syncLatency > 0 || n.idleTicks >= ticksPerSecond {

@@ -90,7 +90,9 @@ func (m *monitor) updateStatus() {
 	default:
 		reason = Signal(slices.Index(scores[:], worstScore))
 	}
-	m.verdict.addScore(worstScore, reason)
+	for range m.local.tickWeight {
+		m.verdict.addScore(worstScore, reason)
+	}
 	if m.verdict.status.Level == Healthy && m.verdict.scoreSum == 0 {
 		m.permit.reset()
 	} else {
