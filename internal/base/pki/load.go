@@ -56,6 +56,8 @@ func loadTLS(directory, name string, allowed ...Role) (*tls.Config, error) {
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 		// A resumed session would keep the expiry of a certificate that has been renewed.
 		SessionTicketsDisabled: true,
+		// Small first records would let each redial pass tens of KB through a wrong MTU, and so hide a blocked link.
+		DynamicRecordSizingDisabled: true,
 	}, allowed...), nil
 }
 
