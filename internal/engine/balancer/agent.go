@@ -20,7 +20,7 @@ const (
 	// A busy share says little near 1, because batches grow with the work. So each doubling of the queue delay
 	// from unitQueueDelay on adds queueLoadPerDoubling. It is averaged for longer, because it varies tenfold in an even overload.
 	unitQueueDelay                             = time.Millisecond
-	queueLoadPerDoubling, queueSmoothingWeight = 0.06, 0.4
+	queueLoadPerDoubling, queueSmoothingWeight = 0.06, 0.2
 	// An accepted shard waits up to a round for a moment without a resolution.
 	handoverPollInterval = 10 * time.Millisecond
 )
