@@ -46,33 +46,43 @@ The interval rises from 0 to 2 ms as the mean utilization of a node's loops rise
 **That version halved a hot row's rate** on nodes with one loop, from 16,000 to 8,200 commits a second. The row passes on with each message of the loop to itself, and those waited too. They now end the wait.
 In three runs on a machine whose host took half of the time, the row then had 6,400-7,300 with the interval, 6,300-7,500 without, and 6,700-8,500 at 0fdc673b.
 On a quiet machine bd8051b4 had 13,300-16,000 against 15,600-17,300 at 0fdc673b, so the loss of 15% in [hot-row-fixes.md](hot-row-fixes.md) showed in one run of three.
-**The kept version gains less than the table shows.** It made 0.13 iterations per commit, against 0.19 without the interval and 0.09 before that fix. Its CPU time was measured only on the disturbed machine, which ranks nothing.
+
+The kept version, on a quiet machine and a later commit, in the closed loop with small rows:
+
+| Setting | CPU, µs | Commits a second | Mean commit call, ms |
+|---|---|---|---|
+| No interval | 91.5 | 213,000 | 17.8 |
+| **Kept** | **80.6** | 229,000 | **20.4** |
+| Kept, and log syncs 4 ms apart instead of 2 | 79.1 | 230,000 | 22.0 |
+
+So it saves 12%, and a saturated node's commit call takes 14% longer, although whole transactions end 7% sooner. It was not measured again with `gollard`.
 
 ## By stage
 
-`perf` on all nodes, in percent; one run each. A sample counts for the first row that its stack matches.
-The first two columns are bd8051b4 with five nodes on 32 cores. The last is a later commit, with the first version of the interval, on three nodes and ten cores of another processor. So it shows no gain or loss.
+`perf` on five nodes with 32 cores, in percent; bd8051b4 and then 84f201d6, which also has [the uncontended path](uncontended-path.md). A sample counts for the first row that its stack matches.
+Each is one run, on hosts of unequal speed, so compare shares and not times. Neither reached the 100,000 a second that `gollard` offered.
 
-| Stage | Small rows, closed loop | Documents, `gollard` at 80,000/s | Documents, `gollard` at 36,500/s |
-|---|---|---|---|
-| Compression: log; value files | 2.2; 0 | 7.1; 8.2 | 5.1; 4.9 |
-| Page faults, allocation, pools and collection | 5.4 | 5.6 | 4.2 |
-| Checkpoints: sorting, sweeps and tables | 1.4 | 5.9 | 4.5 |
-| Their files, ingestions and compactions | 2.7 | 4.9 | 6.6 |
-| Dirty rows and row cache | 5.7 | 3.1 | 3.8 |
-| Event log | 1.7 | 2.1 | 3.3 |
-| Raft log | 3.8 | 2.6 | 5.5 |
-| Peer sockets and links | 7.5 | 8.1 | 8.0 |
-| gRPC | 4.2 | 4.5 | 3.5 |
-| Apply | 6.0 | 3.8 | 4.4 |
-| Shard, coordinator and detector | 35.6 | 25.5 | 24.3 |
-| Raft and credits | 9.4 | 7.2 | 10.0 |
-| Loop and Go schedulers | 13.9 | 10.9 | 11.2 |
-| **Per commit: µs; bytes allocated; bytes written** | 118; 4,500; 900 | 236; 9,400; 6,800 | 178; 5,700; 7,200 |
+| Stage | Small rows, closed loop: before | After | Documents, `gollard`: before | After |
+|---|---|---|---|---|
+| Compression: log; value files | 2.2; 0 | 2.4; 0 | 7.1; 8.2 | 7.0; 7.4 |
+| Page faults, allocation, pools and collection | 5.4 | 2.6 | 5.6 | 5.4 |
+| Checkpoints: sorting, sweeps and tables | 1.4 | 2.1 | 5.9 | 5.5 |
+| Their files, ingestions and compactions | 2.7 | 1.6 | 4.9 | 4.6 |
+| Dirty rows and row cache | 5.7 | 6.6 | 3.1 | 3.3 |
+| Event log | 1.7 | 1.7 | 2.1 | 2.5 |
+| Raft log | 3.8 | 3.0 | 2.6 | 2.8 |
+| Peer sockets and links | 7.5 | 6.8 | 8.1 | 9.2 |
+| gRPC | 4.2 | 3.7 | 4.5 | 3.9 |
+| Apply | 6.0 | 7.1 | 3.8 | 3.9 |
+| Shard, coordinator and detector | 35.6 | 39.6 | 25.5 | 25.9 |
+| Raft and credits | 9.4 | 8.8 | 7.2 | 7.1 |
+| Loop and Go schedulers | 13.9 | 14.0 | 10.9 | 10.8 |
+| Commits a second | 129,000 | 206,000 | 80,000 | 92,000 |
+| **Per commit: µs; bytes allocated; bytes written** | 118; 4,500; 900 | 84; 1,500; 800 | 236; 9,400; 6,800 | 239; 8,300; 6,800 |
 
 ## Smaller changes
 
-None was timed by itself. Each share is that of the code which it shortens, and so an upper bound.
+None was timed by itself, and the table of stages shows at most 1% for all. Each share is that of the code which it shortens, and so an upper bound.
 
 | Change | Share before |
 |---|---|
