@@ -14,6 +14,9 @@ import (
 // snapshotReadClass is no valid name of a transaction's class.
 const snapshotReadClass = "\xff"
 
+// A small sample reduces an estimated size by at most its quotient with sizeDecayDivisor.
+const sizeDecayDivisor = 8
+
 // sizeEstimate predicts the size of a response. It rises at once and falls gradually, so that small responses between large ones hide none.
 type sizeEstimate struct{ byteCount atomic.Int64 }
 
@@ -25,9 +28,8 @@ func (e *sizeEstimate) estimateReadBytes(rowCount, keyBytes int) int {
 }
 
 func (e *sizeEstimate) addSample(byteCount int) {
-	const decayDivisor = 8
 	previous := e.getBytes()
-	e.byteCount.Store(int64(max(byteCount, previous-previous/decayDivisor)))
+	e.byteCount.Store(int64(max(byteCount, previous-previous/sizeDecayDivisor)))
 }
 
 // paceSnapshotRead runs readRows in an upload window, where a backlog waits without the timeouts of a call.

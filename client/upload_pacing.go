@@ -17,13 +17,16 @@ const (
 )
 
 // requestUpload returns the use of an upload window by a call that takes locks, or nil. A first call also counts a large reply.
-// If it is small, it reserves a commit like the last large one of its class. For an AsyncTxn, only a deadline justifies that wait's goroutine.
+// If it is small, it reserves a commit like the recent large ones of its class. For an AsyncTxn, only a deadline justifies that wait's goroutine.
 func (a *attempt) requestUpload(call *pb.Call) *upload {
 	uploads, class, deadline, byteCount := &a.client.uploads, a.options.Class, a.options.DeadlineHint, countValueBytes(call)
 	for _, key := range call.Keys {
 		byteCount += len(key)
 	}
 	if a.stream != nil { // A holder must not wait behind new transactions.
+		if isSmallLockCall := len(call.Steps) == 0 && byteCount < minChargedCommitBytes; isSmallLockCall {
+			return nil
+		}
 		return a.chargeCommit(byteCount)
 	}
 	if a.watchdog != nil { // An upload window does not enforce the limit of a lock call.
@@ -32,10 +35,8 @@ func (a *attempt) requestUpload(call *pb.Call) *upload {
 	if byteCount += uploads.estimateReplyBytes(class, deadline); byteCount >= minPacedCallBytes {
 		return uploads.requestUpload(class, byteCount, deadline)
 	}
-	if commitBytes := uploads.getCommitBytes(class); commitBytes > 0 && len(call.Steps) == 0 && (a.isBlocking || !deadline.IsZero()) {
-		reservation := uploads.requestUpload(class, commitBytes, deadline)
-		reservation.timeout = reservationTimeout
-		return reservation
+	if len(call.Steps) == 0 && (a.isBlocking || !deadline.IsZero()) {
+		return uploads.requestReservation(class, deadline)
 	}
 	return nil
 }
@@ -45,7 +46,7 @@ func (a *attempt) useUpload(admitted *upload) {
 	if admitted == nil {
 		return
 	}
-	if admitted.startTimeout(); admitted.timeout == reservationTimeout {
+	if admitted.startTimeout(); admitted.isReservation {
 		a.commitReservation = admitted
 	} else {
 		a.upload = admitted
@@ -76,6 +77,7 @@ func (a *attempt) waitForUpload(pending *upload, routingKey string) {
 // chargeCommit replaces the reservation of a holder with the byteCount bytes of its commit. It returns nil for a small one.
 func (a *attempt) chargeCommit(byteCount int) *upload {
 	if byteCount < minChargedCommitBytes {
+		a.client.uploads.recordSmallCommit(a.options.Class)
 		return nil
 	}
 	defer a.releaseCommitReservation()

@@ -16,6 +16,8 @@ const (
 	// All clients may upload that minimum at once, in front of the nodes' probes.
 	minUploadBytes = 1 << 20
 	uploadHorizon  = 500 * time.Millisecond
+	// minReservedBytes ends the reservations of a class about 50 small commits after one of 1 MiB.
+	minReservedBytes = 1 << 10
 	// minDeadlineBytes is the least that may be unanswered before a call with a near deadline.
 	minDeadlineBytes = minUploadBytes / 4
 	// After uploadTimeout a call stops counting, because it may wait for a row whose holder waits for a later call.
@@ -43,7 +45,7 @@ type uploadWindow struct {
 	waiters     list.List // of *upload, oldest first
 	// uploadCount counts the uploads that will still change freeBytes.
 	uploadCount int
-	// commitBytes is the size of the class's last large commit.
+	// commitBytes is the size of the class's last large commit, less a share for each small one since.
 	commitBytes int
 	// replySize predicts the values in the reply to a first call with a deadline.
 	replySize      sizeEstimate
@@ -56,6 +58,8 @@ type upload struct {
 	class     string
 	byteCount int
 	deadline  time.Time // may be zero
+	// isReservation makes byteCount the window's commitBytes at the time of the admission.
+	isReservation bool
 	// waiter is in the window's list until admitted is closed.
 	waiter   *list.Element
 	admitted chan struct{}
@@ -95,9 +99,17 @@ func (w *uploadWindow) admitWaiters() {
 			return
 		}
 		w.waiters.Remove(oldest.waiter)
-		w.freeBytes, oldest.waiter = w.freeBytes-oldest.byteCount, nil
+		w.takeBytes(oldest)
+		oldest.waiter = nil
 		close(oldest.admitted)
 	}
+}
+
+func (w *uploadWindow) takeBytes(u *upload) {
+	if u.isReservation {
+		u.byteCount = w.commitBytes
+	}
+	w.freeBytes -= u.byteCount
 }
 
 func (u *upload) leaveWindow(window *uploadWindow) {
@@ -139,17 +151,35 @@ func (s *uploadWindows) chargeCommit(class string, byteCount int) *upload {
 	return u
 }
 
-// getCommitBytes returns 0 unless class has had a large commit since it was last idle.
-func (s *uploadWindows) getCommitBytes(class string) int {
+// recordSmallCommit reduces the reservations of class. They keep its window from becoming idle, so one large commit would otherwise limit it for good.
+func (s *uploadWindows) recordSmallCommit(class string) {
 	if s.commitWindowCount.Load() == 0 {
-		return 0
+		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if window := s.byClass[class]; window != nil {
-		return window.commitBytes
+	if window := s.byClass[class]; window != nil && window.commitBytes > 0 {
+		if window.commitBytes -= window.commitBytes / sizeDecayDivisor; window.commitBytes < minReservedBytes {
+			window.commitBytes = 0
+			s.commitWindowCount.Add(-1)
+		}
 	}
-	return 0
+}
+
+// requestReservation is requestUpload for a commit like the recent ones of class. It returns nil unless one of those was large.
+func (s *uploadWindows) requestReservation(class string, deadline time.Time) *upload {
+	if s.commitWindowCount.Load() == 0 {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if window := s.byClass[class]; window == nil || window.commitBytes == 0 {
+		return nil
+	}
+	u, window := s.joinWindow(class, 0)
+	u.isReservation, u.timeout = true, reservationTimeout
+	window.admitOrQueue(u, deadline)
+	return u
 }
 
 // requestUpload returns an upload whose admitted is nil if it need not wait.
@@ -157,13 +187,16 @@ func (s *uploadWindows) requestUpload(class string, byteCount int, deadline time
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	u, window := s.joinWindow(class, byteCount)
-	u.deadline = deadline
-	if window.waiters.Len() == 0 && window.hasRoom(deadline) {
-		window.freeBytes -= byteCount
-	} else {
-		u.admitted, u.waiter = make(chan struct{}), window.waiters.PushBack(u)
-	}
+	window.admitOrQueue(u, deadline)
 	return u
+}
+
+func (w *uploadWindow) admitOrQueue(u *upload, deadline time.Time) {
+	if u.deadline = deadline; w.waiters.Len() == 0 && w.hasRoom(deadline) {
+		w.takeBytes(u)
+	} else {
+		u.admitted, u.waiter = make(chan struct{}), w.waiters.PushBack(u)
+	}
 }
 
 // abandonWait returns false if the upload has been admitted meanwhile.

@@ -127,6 +127,33 @@ func TestLargeCommitsDelayOnlyTheFirstCallsOfTheirClass(t *testing.T) {
 	})
 }
 
+func TestSmallCommitsEndTheReservationsAfterOneLargeCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const workerCount, latency = 200, 10 * time.Millisecond
+		store, endTime := new(Client), time.Now().Add(100*latency)
+		store.uploads.chargeCommit("", MaxValueBytes).finishCall(nil)
+		var commitCount atomic.Int64
+		for range workerCount {
+			go func() {
+				for time.Now().Before(endTime) {
+					a := &attempt{client: store, isBlocking: true}
+					if pending := a.requestUpload(&newLockRequest([]string{"k"}, Exclusive).call); pending != nil && pending.waitForAdmission(t.Context()) {
+						a.useUpload(pending)
+					}
+					time.Sleep(latency)
+					a.chargeCommit(100)
+					a.releaseCommitReservation()
+					commitCount.Add(1)
+				}
+			}()
+		}
+		time.Sleep(time.Minute)
+		require.Greater(t, commitCount.Load(), int64(80*workerCount))
+		require.Empty(t, store.uploads.byClass)
+		require.Zero(t, store.uploads.commitWindowCount.Load())
+	})
+}
+
 func TestCallWithANearDeadlineGetsAShareOfTheUploadWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for remaining, expectedCount := range map[time.Duration]int{time.Millisecond: 1, uploadTimeout / 2: 2, time.Hour: 4} {

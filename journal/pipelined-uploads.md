@@ -32,3 +32,7 @@ the same client's small transactions went from 5 to 81 of 100 a second, but stil
 Commits of 3 MiB on links of 400 Mbit/s waited in the client's output for so long that the nodes took it for a slow client, and admitted more. That once violated P3 and P9.
 Large commits now count against the window, and a first call reserves as much for 250 ms. At five times the capacity, the p99 of admitted transactions fell
 from 7.7 s to 1.8 s, and that of cycles from 2.0 s to 1.0 s.
+
+Those reservations kept a busy class's window from becoming idle, so it never forgot a large commit. With 200 goroutines that write 100 bytes, one commit of 1 MiB
+cut the rate from 12,000 to 800-1,800 a second for good. Each small commit now reduces the estimate by an eighth, and a waiting reservation gets its size when it is admitted:
+20,000 a second before that commit, and 17,000-25,000 after it. A reset by the first small commit was not tried: it would leave a class of reads and large writes unpaced.
