@@ -45,6 +45,23 @@ Under `gollard` with `hot_rate=100` at 6,000 a second on 40 shards, with about 1
 With 1 s between faults, some kills lost up to 31%, with and without hot rows. That matches the limit for a recently restarted leader in
 [survival.md](../docs/survival.md#when-a-transaction-still-ends). `verify` passed on all these runs, and on one with `--faults all` and snapshots.
 
+### Chains
+
+Since f8e904ae a chain's member stages at the row that its successor waits for. That successor is not staged, so a fault ends at most two members at that position of the chain.
+`chaos --nodes 5 --shards 40 --faults kill --link-round-trip 2ms` on 6 or 7 cores, one run each, summed over its nine kills of one node:
+
+| Workload | Version | Lost of the open attempts | Lost of the committing ones |
+|---|---|---|---|
+| `chains`, 1,500 a second | bd8051b4 | 0 of 84,727 | 0 of 349 |
+| | 7996110b | 3 of 54,942 | 10 of 249 |
+| `gollard`, 5,000 a second | bd8051b4 | 249 of 31,098 | 5 of 919 |
+| | 7996110b without that change | 65 of 34,570 | 1 of 1,296 |
+| | 7996110b | 69 of 26,636 | 1 of 447 |
+
+With only chains, the change lowers survival from 100% to 99.98%, and a third fewer transactions are open. It is kept. With `gollard` it does not show at this size.
+There one kill, 5 s after a restart of all nodes, caused 249, 54 and 67 of the losses. In the last run, nearly all of those had begun within 2 s of that restart, which is a documented limit.
+With two such clusters on 5 cores, failovers took up to 2.9 s, and one kill ended up to 2.9% of the open members before the change and 4.6% after it. Late claims are the probable cause.
+
 ## Staged commits delay the move of a slow leader
 
 `TestSlowLeaderMovesBesideADeadReplica` began to fail after an unrelated change of the schedule. Its node is avoided after 1.05 s, and
