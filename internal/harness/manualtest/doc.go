@@ -1,0 +1,2 @@
+// Package manualtest tests the links of the manual and the index of the journal.
+package manualtest
