@@ -41,7 +41,9 @@ On six processes under the `ledger` load, the command took 3.3 s after two kills
 - **An empty plan needs no second look.** On real processes, a command that ran just after a kill saw a leader with its lease, and printed "nothing to recover".
 - **A verified group may delete unverified replicas with an older membership.** Two undone voters and an empty node then deleted all three recovered replicas. No copy is deleted on such evidence now,
   so a former member that first learns of its removal in an upgrade needs the command.
-- **A paused quorum meets a survivor before it serves.** After SIGCONT, two nodes renewed their lease and granted five locks from their socket buffers first; `verify` reported P6. A lease that has lapsed for 1.5 s now waits up to 0.5 s for the other members.
+- **A paused quorum meets a survivor before it serves.** After SIGCONT, two nodes renewed their lease and granted five locks from their socket buffers first; `verify` reported P6. A lease that has lapsed for 1.5 s now waits 0.5 s.
+- **That wait can end when all members have answered.** A shard whose three members were paused started empty on a fourth node. After SIGCONT they acknowledged a commit, and deleted it 5 ms later.
+  An only voter did not wait at all. The wait now ends early only if the members are all nodes.
 - Listing each open commit printed 416 lines for 2 s of an outage at 500 transactions a second. The plan now counts them.
 
 ## Costs and limits

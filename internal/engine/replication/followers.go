@@ -138,8 +138,8 @@ func (s *followerSet) handleHeartbeatResponse(node model.NodeID, sendTime time.D
 	return isAdmitted
 }
 
-// mayRenewLease makes a quorum that has been paused as a whole wait for the other members, for up to an election timeout.
-// An operator may have recovered the shard from one of those, which then ends this leadership.
+// mayRenewLease makes a quorum that has been paused as a whole wait for an election timeout, unless all nodes have answered.
+// An operator may have recovered the shard on any other node, member or not, which then ends this leadership.
 func (s *followerSet) mayRenewLease(sendTime time.Duration) bool {
 	timers := &s.env.cluster.Timers
 	if s.leaseExpiry == 0 || sendTime < s.leaseExpiry+3*timers.Election {
@@ -148,14 +148,19 @@ func (s *followerSet) mayRenewLease(sendTime time.Duration) bool {
 	if s.renewalTime < s.leaseExpiry {
 		s.renewalTime = sendTime + timers.Election
 	}
-	return sendTime >= s.renewalTime || s.selectNodes(s.log.membership.listMembers(), func(f *follower) bool { return f.acknowledgedSendTime < sendTime }) == nil
+	answeredNodes := s.selectNodes(s.log.membership.listMembers(), func(f *follower) bool { return f.acknowledgedSendTime >= sendTime })
+	return sendTime >= s.renewalTime || len(answeredNodes)+1 >= len(s.env.cluster.Nodes)
 }
 
 func (s *followerSet) getLeaseExpiry() time.Duration {
-	if len(s.log.membership.Voters) == 1 {
-		s.extendLease(s.env.context.Now())
-	}
+	s.renewLeaseOfOnlyVoter()
 	return s.leaseExpiry
+}
+
+func (s *followerSet) renewLeaseOfOnlyVoter() {
+	if now := s.env.context.Now(); len(s.log.membership.Voters) == 1 && s.mayRenewLease(now) {
+		s.extendLease(now)
+	}
 }
 
 func (s *followerSet) extendLease(sendTime time.Duration) {
@@ -164,6 +169,7 @@ func (s *followerSet) extendLease(sendTime time.Duration) {
 }
 
 func (s *followerSet) runTick() {
+	s.renewLeaseOfOnlyVoter()
 	s.leastMatchIndex = s.log.applied.Index
 	s.raft.VisitMatchIndexes(func(node model.NodeID, matchIndex uint64) {
 		s.leastMatchIndex = min(s.leastMatchIndex, matchIndex)

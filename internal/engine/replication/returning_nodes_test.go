@@ -295,6 +295,35 @@ func TestPausedQuorumServesNothingAfterARecovery(t *testing.T) {
 	c.requireReturn()
 }
 
+// No member of the paused group is a survivor, so their answers to each other prove nothing.
+func TestWhollyPausedGroupServesNothingAfterARecovery(t *testing.T) {
+	for _, members := range [][]model.NodeID{{1, 2, 3}, {1}} {
+		t.Run(fmt.Sprint(members), func(t *testing.T) {
+			c := newSettledCluster(t, 1, 7, 1)
+			c.moveAllShards(members...)
+			c.runFor(10 * time.Second)
+			pausedNodes := c.nodes[:len(members)]
+			for _, node := range pausedNodes {
+				node.isPaused = true
+			}
+			expected := c.recoverShards(recoveryplan.LossTotal).Generation.Number
+			for _, node := range pausedNodes {
+				for _, survivor := range c.nodes[len(members):] {
+					c.cutLinks[link{survivor.id, node.id}] = true
+				}
+				node.inputs = nil // The links were reset.
+				node.resume()
+			}
+			for range 400 {
+				c.runFor(time.Millisecond)
+				require.Equal(t, expected, c.findServingMachine(0).group.GetGeneration())
+			}
+			clear(c.cutLinks)
+			c.requireReturn()
+		})
+	}
+}
+
 // Observer 4 keeps watermarks whose terms are above those of the last generation.
 func TestUndoneWatermarkStopsNoReplica(t *testing.T) {
 	c := newSettledCluster(t, 1, 4, 1)

@@ -200,7 +200,10 @@ func TestRecoveryRefusesBadInput(t *testing.T) {
 	outdated := filepath.Join(filepath.Dir(f.operatorConfigPath), "outdated.yaml")
 	require.NoError(t, f.loadConfig(f.operatorConfigPath).Save(outdated))
 	f.addMachine()
-	result := clustertest.RunCommand(t, "recover", "--config", outdated)
-	require.Equal(t, 1, result.ExitStatus)
-	require.Contains(t, result.Stderr, "the configuration lacks node 4")
+	for _, lostNodes := range []string{"", "1,2,3"} {
+		result := clustertest.RunCommand(t, "recover", "--config", outdated, "--lost-nodes="+lostNodes)
+		require.Equal(t, 2, result.ExitStatus)
+		require.Contains(t, result.Stderr, "the configuration lacks node 4")
+		require.NotContains(t, result.Stderr, "--lost-nodes")
+	}
 }

@@ -25,7 +25,7 @@ func (c *Client) SendRecoveryRequest(ctx context.Context, node model.NodeID, req
 
 func (s *Server) handleRecovery(ctx context.Context, query recoveryQuery) (*recoveryplan.NodeReport, error) {
 	if err := s.checkNodesAreListed(query.NodeIDs); err != nil {
-		return nil, err
+		return nil, ConfigMismatchError(err.Error() + "; use the newest cluster.yaml") // Any other error lets the caller list this node as lost.
 	}
 	var report recoveryplan.NodeReport
 	var refusal error

@@ -170,14 +170,18 @@ func (s *Server) Stop() { _ = s.httpServer.Close() }
 // binaryBody is a result that is sent as it is, because JSON would cost more than producing it.
 type binaryBody []byte
 
-// serveResult answers with the result of handle, in JSON unless it is a binaryBody, or with status 503 and its error as text.
+// serveResult answers with the result of handle, in JSON unless it is a binaryBody, or with its error as text and status 503 or 412.
 func serveResult[T any](handle func(*http.Request) (T, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 		defer cancel()
 		result, err := handle(request.WithContext(ctx))
 		if err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			code := http.StatusServiceUnavailable
+			if errors.As(err, new(ConfigMismatchError)) {
+				code = http.StatusPreconditionFailed
+			}
+			http.Error(writer, err.Error(), code)
 			return
 		}
 		if body, isBinary := any(result).(binaryBody); isBinary {
