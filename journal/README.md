@@ -365,6 +365,7 @@ Add each new entry under its subject. A test in `internal/harness/manualtest` fa
 
 ## Measurements
 
+- [Measurements of earlier releases](past-measurements.md)
 - [Measuring one machine](peak-measurements.md)
 - [Realistic rows, and capped disks and links](honest-workloads.md)
 - [The `gollard` workload](gollard-workload.md)

@@ -2,7 +2,7 @@
 
 Seven 8-core servers with default settings, disks capped at 125 MiB/s and 3,000 IOPS, 10 million loaded rows, and `gollard` with 1 KB rows.
 The required result is ten minutes at each of 0.5, 1, 2 and 5 times capacity without a violation, an election or a `LOCK_LOST`, and 85% of the best goodput. **It does not hold yet.**
-[performance.md](../docs/performance.md#overload) has the latest run at each rate. [The last section](#with-a-larger-cache-and-quotas) has those between them and the first ones below.
+[past-measurements.md](past-measurements.md#overload) has the latest run at each rate. [The last section](#with-a-larger-cache-and-quotas) has those between them and the first ones below.
 
 ## Runs
 

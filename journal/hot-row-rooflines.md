@@ -1,6 +1,6 @@
 # Hot rows against their rooflines
 
-`scripts/measure-hot-rows.sh` measures each case; [performance.md](../docs/performance.md#hot-rows) and [comparison.md](../docs/comparison.md#one-hot-row) have the results.
+`scripts/measure-hot-rows.sh` measures each case; [past-measurements.md](past-measurements.md#hot-rows) and [comparison.md](../docs/comparison.md#one-hot-row) have the results.
 The kernel has no `netem`, so a proxy adds the 2 ms. Its wake-ups add about 0.8 ms more, and it takes three cores at peak.
 
 | Case | Roofline | Reached |

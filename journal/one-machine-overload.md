@@ -4,7 +4,7 @@
 
 Five nodes and the generator share 32 cores and one disk. With 1 KB rows at 120,000 transactions a second, one run of six had violated P3, and two had elections.
 The targets at twice the capacity were a short-cycle p99 of 20 ms, and 100 ms for admitted transactions. **Both are missed,** at 112-125 and 664-744 ms.
-[performance.md](../docs/performance.md#overload-on-one-machine) has the final runs.
+[past-measurements.md](past-measurements.md#overload-on-one-machine) has the final runs.
 
 The runs below used an otherwise idle virtual machine, whose host took 0 to 18 of its cores. Only those with under one core of steal time rank designs.
 Goodput is the mean over 8 to 12 s from an empty store. Four `bench --part` processes offered the overloads.

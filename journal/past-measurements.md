@@ -1,0 +1,315 @@
+# Measurements of earlier releases
+
+These tables stood in the manual until their code had changed. [docs/performance.md](../docs/performance.md) has the current figures.
+
+Unless stated otherwise, five nodes with 400 shards x 3 replicas and the generator shared one 32-core virtual machine, with fsync and event logs, and `verify` passed.
+A range covers three runs of 12 to 18 s. Bold values miss their target. The tables give the flags that replace those of this command, which they call "peak":
+
+```sh
+scripts/measure.sh --workload gollard --rate 120000 --duration 15s --seed "$RANDOM" --param mix=planted,value_bytes=0
+```
+
+The first table of contention, overload and bulk work are from the third release. The second table of contention, hot rows, lifetime against load and the roofline
+are from the second, which their tables call "this release". The other figures are from the first. The generator took another 46 µs a transaction from the same cores.
+
+## Peak
+
+| Other measures | Result | Target | Command |
+|---|---|---|---|
+| Detector's share of server CPU, without its socket writes | 1.2-1.7% | 2% | `SIDE_COMMAND='scripts/sample-nodes.sh profile'` |
+| With mutual TLS: CPU per commit; lifetime p99 | 152-153 µs; 4.9-7.4 ms | 25 ms | `CLUSTER_FLAGS='--nodes 5 --shards 400 --tls'` |
+| Live heap per waiter, at 60,000 | 1,528-1,540 bytes | 2,048 | `scripts/sample-nodes.sh heap CLUSTER_YAML` while `slow-holders` builds its queues |
+
+## Contention
+
+Goodput relative to the previous release, in alternated runs of 4 to 6 s with `scripts/measure-contention.sh`. The target is 90%. Runs in which the host took many cores are left out.
+They precede the present turns for readers. With those, three noisy pairs on three cores gave **80**-110% for `read-mostly-10000`, 106-180% for `counter-3000` and **70**-166% for `orders-4000`.
+
+| Case | Each pair of runs |
+|---|---|
+| `read-mostly` with 100; 2,000; 10,000; 60,000 clients | 104%; 98, 100%; 99, 100%; 97% |
+| `random-order` with 100; 1,000 | **88**, 96, 105%; **85**, 93, 96, 98% |
+| With 10,000; 60,000 | **84**, 95, 102%; 93% |
+| `counter-3000`; `deadlines-250ms` | 91, 117%; 99% |
+| `orders-4000` | **71**, **85**, 92, 94, 100% |
+
+On six cores with at most 2% steal time, `random-order-10000` **misses the target:** it keeps 72-111% in 11 pairs, with a median of 79%. `orders-4000` keeps 77-132% in 8 pairs, with a median of 94%.
+
+In one run each, the four `dense` cases have longest cycles of 39 ms, 99 ms, 399 ms and 1.24 s, which is **20-38% longer** than the previous release's. Both stalls and the burst recover at once.
+Beside `gollard` with small rows, the longest cycle of `upgrades-40000` is 1.91 and 1.94 s in two runs, and **2.43 s** in one in which the host took six cores (limit 2 s; target 1 s).
+
+The next table is that of the previous release, from `scripts/measure-contention.sh "$RANDOM"`, and the same with `--gollard 120000`; one run each unless there is a range. No run had an
+election or a `LOCK_LOST`.
+Beside `gollard`, the longest cycle includes its own, and calls take two to six times as long.
+
+| Case | Alone | Beside `gollard` | Goodput that `gollard` kept | Target |
+|---|---|---|---|---|
+| `dense`, 300 on 50: longest cycle | 15-37 ms | **68 ms** | 100% | 50 ms |
+| 2,000 on 200 | 55-115 ms | 84-**309 ms** | 98-100% | 250 ms |
+| 10,000 on 1,000 | 302-315 ms | 456-774 ms | 95-99% | 1 s |
+| 60,000 on 1,000 | 1.3-1.6 s | 1.5-1.6 s | **90%** | 2 s |
+| `wide-victims` | 13-30 ms; 5 messages per held shard | 73 ms | 100% | 200 ms; 10 |
+| `hub-1000` | 15-22 ms; 1 victim | | | |
+| `read-write-stall`: recovery | At once | At once | 100% | 10 s |
+| `skewed-stall` | At once | 98% in the median second, but **some below 90%** | 99% | 10 s |
+| `random-order-burst` | At once | At once | 100% | 10 s |
+| `read-mostly`: commits/s with 100, 2,000 and 60,000 clients | 788, 792, 754 | 279 with 60,000 | 100% | 70% of the best |
+| `random-order`, with 1,000, 10,000 and 60,000 | 58,410, 56,950, 57,836 | 23,648 with 60,000 | 98% | 70% of the best |
+| `deadlines-250ms` | 88 commits/s | | | 80% of the row's capacity |
+| `counter-3000`; no call ran out of attempts | 1,795 commits/s | 645 commits/s | 100% | |
+| `uniform-burst`: 100,000 transactions in 0.5 s | | 2,590 refused attempts; all commit | 100% | |
+| `uniform-overload`: 240,000 a second | | 63% refused | **93%**, with no refusal | |
+
+The target for `gollard` is 95%. Alone, dense graphs cost 6-15 detector messages per edge, and at most 4% more victims than a greedy plan.
+Beside `gollard`, the hottest row of `skewed-stall` is over its capacity with or without the stall. `read-write-stall` reaches its capacity at about 4 ms per call.
+
+## Hot rows
+
+`scripts/measure-hot-rows.sh`, and the same with `ROUND_TRIP=2ms`, which makes an idle call take about 3.4 ms instead of 0.6 ms. `SERVER` selects the
+first release. Values with * are from a machine that had low-priority load. The table predates changes that [cost a pipelined row about 10%](capped-machines.md#what-the-changes-cost). A second shard adds an uncontended row before the hot one.
+
+| Commits a second on one row | Loopback | With 2 ms* | First release: loopback; 2 ms* | Target on loopback |
+|---|---|---|---|---|
+| Pipelined, `AsyncTxn` | See [comparison.md](../docs/comparison.md#one-hot-row) | 38,200-41,300 | | 50,000 |
+| `RunSteps` | 59,800-66,200 | 26,800-36,500 | | 50,000 |
+| With a second shard, `AsyncTxn` | See [comparison.md](../docs/comparison.md#one-hot-row) | 24,600-27,100 | | 10,000 |
+| `RunSteps` | 35,300-40,700 | 14,200-18,700 | | 10,000 |
+| Interactive, `AsyncTxn` | See [comparison.md](../docs/comparison.md#one-hot-row) | 257-274 | 1,010-1,030; 119-128 | 4,000 |
+| `Txn` | **2,190-2,420** | 240-262 | | 4,000 |
+| `Txn`, with a 64 KiB value | 900-950 | 155-197 | | |
+| With a second shard, `AsyncTxn` | See [comparison.md](../docs/comparison.md#one-hot-row) | 130-134 | 500-520; 48-55 | 3,000 |
+| `Txn` | **1,400-1,510** | 126-137 | | 3,000 |
+| `Txn` with `RoutingKey` | **2,180-2,310** | 243-281 | | 3,000 |
+
+The next table counts round trips, each the median time of an idle lock call for one row, through both `Txn` and `AsyncTxn`.
+
+| | Loopback* | With 2 ms* | First release* | Target |
+|---|---|---|---|---|
+| Hand-off of an interactive row | 1.0-**1.4** | 1.1-1.2 | 2.0-3.8 | 1.3 |
+| With a second shard; the round trip then passes through that shard's node | 1.0-**1.4** | 0.9-1.25 | 2.5-4.9 | 1.3 |
+| Lock call on 6 shards | 2.0-**3.0** | 1.9-2.4 | 4.0-5.9 | 2.5 |
+| With 64 KiB values | 3.8-8.7 | 2.3-3.3 | 4.3-9.0 | |
+| On 400 shards | 5.0-7.8 | 2.4-2.8 | 235-357 | 10 |
+| With 4 KiB values | 11-43 | 8-11 | 238-381 | |
+
+`gollard` with `hot_rate=100`, for 11 to 15 s. Without a backlog, its waiters level off at about 0.7 s of arrivals.
+
+| Load | Waiters at the end | p99 of transfers | Target |
+|---|---|---|---|
+| 120,000 a second on loopback, pipelined; one run | 67,000 | 38 ms | 150 ms |
+| Interactive; one run | 72,000 | 56 ms | 500 ms |
+| With 2 ms, pipelined | 82,000-84,000 | 69-88 ms | 150 ms |
+| Interactive | **111,000-149,000** | **0.8-2.0 s** | 500 ms |
+| Interactive, first release | 236,000-417,000 | 5.0-10.0 s | |
+
+The delay's proxy saturates the machine at that rate. A lock call then takes 12-15 ms, so an interactive row cannot pass on 100 times a second.
+
+### Hot rows on separate machines
+
+Seven servers and three generators have 8 cores each, on the [tunneled network](../docs/performance.md#separate-machines). The median UDP round trip between servers is
+2.9-3.3 ms when idle, and 7-9 ms at peak (p99 23-25). One generator runs `CONFIG=cluster.yaml scripts/measure-hot-rows.sh` three times.
+Its idle lock call takes 2.8-3.4 ms, which is the round trip for hand-offs and lock calls.
+
+| Measure | This release | First release | Target |
+|---|---|---|---|
+| Commits a second on one row, pipelined: `AsyncTxn`; `RunSteps` | **46,700**-53,800; **34,400-44,600** | | 50,000 |
+| With a second shard | 23,900-29,400; 16,000-17,600 | | 10,000 |
+| Interactive: `AsyncTxn`; `Txn` | 405-470; 443-483 | 102-142 | |
+| With a second shard: `AsyncTxn`; `Txn`; `Txn` with `RoutingKey` | 106-117; 104-133; 450-499 | 37-62 | |
+| Hand-off of an interactive row, round trips | 0.7 | 1.9-2.7 | 1.3 |
+| With a second shard | 0.9-**1.4** | 2.6-2.7 | 1.3 |
+| Lock call on 6 shards, round trips | 2.2-**2.7** | 4.8-6.5 | 2.5 |
+| On 400 shards | 2.7-3.8 | 259-334 | 10 |
+| Median idle fenced cycle of two: ms; UDP round trips | 13.5-15.1; **4.6** | 14.6; 4.9 | 4 round trips |
+
+The cycles are those of `--workload rings --rate 100 --param size=2,extra_rows=1`, in two runs, and one of the first release.
+The next table has two 40 s runs each of `gollard` at 120,000 a second with `hot_rate=100`. `verify` passes all.
+
+| Form | Waiters after the first 10 s | Transfers: p50; p99 | Target p99 | Attempts refused |
+|---|---|---|---|---|
+| Pipelined | 66,000-98,000, with no trend | 35-37 ms; **234-255 ms** | 150 ms | 0.3-0.5% |
+| Interactive | **Rise to 166,000-178,000,** then fall to 94,000-147,000 | 91-98 ms; **4.1-6.0 s** | 500 ms | 0.4-1.2% |
+
+The median interactive lock call takes 11-21 ms there, so a row with 100 locks a second is over its capacity.
+Another set of such machines kept a round trip of 3 ms at the ordinary peak, but did not run this load.
+
+## Beside bulk work
+
+Three nodes, 400 shards and 10 million small rows, with emulated disks of 125 MiB/s and 3,000 IOPS, on a shared 32-core machine:
+
+```sh
+VALUE_BYTES=0 LOAD_RATE=1000 DURATION_SECONDS=12 CLUSTER_FLAGS="--nodes 3 --shards 400 --disk-mib-s 125 --disk-iops 3000" \
+	scripts/measure-snapshots.sh 15000 --param mix=planted,cycle_share=0.01
+```
+
+The target is 95% of the goodput, with the cycle p99 at most doubled. One run had spare cores. Two were limited to 8 cores that other work also used.
+
+| `gollard` | Spare cores: goodput; cycle p99 | Contended cores |
+|---|---|---|
+| Alone | 14,100/s; 12 ms | 13,100-13,400/s; 42-78 ms |
+| Beside sums of all rows, of 4.6 s each (8-15 s) | 99%; 11 ms | 101-102%; 59-65 ms |
+| Beside backups, of 2 s each (12-18 s) | 101%; 14 ms | 102-105%; 72-82 ms |
+| Beside 40 untagged listings a second, with a p99 of 0.2 s (**13-15 s**) | 102%; 13 ms | **94**-103%; 77-84 ms |
+| Beside 64 writers of 256 KiB rows | **94%; 42 ms** | **20-41%;** 62-81 ms |
+
+With rows of 1 KB and one node's link capped at 100 Mbit/s, three runs kept 96-102% of the goodput beside sums, backups and listings, and **56-62%** beside those writers.
+
+The next table has one run on five nodes without caps, and 10 million rows of 1 KB: `LOAD_RATE=500 DURATION_SECONDS=12 scripts/measure-snapshots.sh 45000`.
+
+| `gollard` | Goodput | Cycle p99, ms |
+|---|---|---|
+| Alone, twice before the next three cases and once after them | 41,300/s | 14, 21; 43 |
+| Beside a sum of all rows, which took 119 s | 99% | 25 |
+| Beside a backup, which took 40 s | 101% | **50** |
+| Beside 40 untagged listings a second, with a p99 of 1 s | **94%** | **52** |
+| Beside 64 writers of 256 KiB rows, which get as many bytes as any other class | **64%** | **75** |
+
+## Operator commands at peak
+
+`DURATION_SECONDS=1800 RECORD_HISTORY=0 scripts/measure-commands.sh` runs one command, or none, in each 0.5 s window, on the
+nodes' machine. Each pair is the change in lifetime p99 in one run of 30 minutes, and in six pooled runs of 330 s. The target is +10%.
+
+| Command | Mean duration, ms | If it runs every 2 s | If it runs twice a second |
+|---|---|---|---|
+| None (the method's noise) | | -2%, -1% | -6%, -3% |
+| All commands, pooled | | +1%, +1% | +6%, +6% |
+| `status` | 40 | 0%, 0% | +1%, +1% |
+| `locks top` | 166-210 | +2%, +4% | +9%, **+15%** |
+| `txn show` | 162-201 | +4%, +2% | **+13%**, +7% |
+| `txn cancel` | 24-28 | 0%, +2% | 0%, +8% |
+| `deadlocks list` | 96-110 | +1%, +2% | +4%, +9% |
+| `deadlocks show`, by certificate | 42 | -1%, +1% | -3%, +7% |
+| By victim | 80-98 | +1%, 0% | +5%, -2% |
+| By label | 98-114 | +4%, -1% | **+20%**, -3% |
+
+The last column is the command's own windows, with 90% intervals of about 15 points either way. The one before it mixes those windows
+with three times as many empty ones. Do not run `locks top`, `txn show` or `deadlocks` in a tight loop on a node's machine.
+
+## Long runs at peak
+
+One run each. The first is that run of operator commands, with `CONFIG_EDIT` raising `event_log_mib` to 8500. The second follows
+`--workload load --rate 2200 --param rows=100000000 --param table=big` (254 s) without a restart, and uses the same two parameters.
+
+| | 30 minutes; 10 million rows, initially empty | 5 minutes; 100 million loaded rows |
+|---|---|---|
+| Committed, without refusals | 216 million; all but the 235 that were canceled | All 36 million |
+| Median waiters | 74,000 | 73,000 |
+| Lifetime of 2-6 member cycles, p50 / p99; longest cycle | 2.0 / 10.5 ms; 202 ms | 2.0 / 8.7 ms; 78 ms |
+| Commit call, p99 | 17.7 ms | 14.7 ms |
+| Server CPU per commit | 150 µs | 158 µs |
+| Detector messages per wait | 1.72 | 1.72 |
+| Resident memory of all nodes | 5.3 GiB at 5 minutes, 5.8 at 20 and 5.7 at 30 | At most 8.7 GiB |
+| Balances; `verify` on the event logs | Match; passes | Match; passes |
+| Lifetime and commit p99 of an earlier run, on a host that took up to two cores | **25.3 and 34 ms** | **27.6 and 42 ms** |
+
+For the first 15 s after a restart with 100 million rows, the commit p99 is 90-184 ms. `verify` reads 1.1 billion records in 185 s and 3.1 GiB.
+
+## Lifetime against load
+
+One run of 12 s each. CPU per commit falls as batches grow.
+
+| `--rate` | 2-6 members: p50, ms | p99, ms | Commit p99, ms | CPU per commit, µs | CPU target |
+|---|---|---|---|---|---|
+| 5,000 | 1.4 | 3.3 | 4.8 | **1,343** | 320 |
+| 20,000 | 1.3 | 3.0 | 5.7 | 578 | |
+| 60,000 | 1.3 | 3.7 | 9.0 | 264 | |
+| 120,000 | See [peak-measurements.md](peak-measurements.md) | | | | |
+| 120,000 with `--pipeline` | 4.5 | **11.3** | Includes the lock waits | **151** | 75 |
+
+## Overload
+
+Seven 8-core servers on the [tunneled network](../docs/performance.md#separate-machines) have disks capped at 125 MiB/s and 3,000 IOPS, and 10 million rows from `--workload load`.
+Six generators run `bench --allow-faults` with 1 KB rows for 10 minutes, from a restart of all nodes, and with `--param max_attempts=1` from 70,000 a second on.
+Each row is one run. The hosts took 0.4 to 1.3 cores of the worst server, unless the row says more.
+
+| Load, offered a second | Commit | Commits a second | 2-6 member cycles: p50; p99; longest, ms | Elections | `verify` |
+|---|---|---|---|---|---|
+| `gollard`, 35,000, `mean_wait=1750ms`; up to 1.7 cores taken | e047fc2 | All, with 116,000 waiters | 27; 114; 2,241 | 0 | **6 P3,** while another program's 150 MB filled the disks for 1.5 s |
+| `gollard`, 70,000 | b021946 | 11,000-14,000 in the first minute, 63,000-65,000 in the fourth | | **162,** while a host took 3 to 5 cores | Stopped after 5 minutes |
+| `gollard`, 130,000 | b021946 | **71,000** (64,000-78,000 per 30 s, after the first) | 41; 145; 553 | 0 | **6 P9** among 78 million attempts: calls of the final read ended as `UNAVAILABLE` within 50 ms, for no known cause |
+| `gollard`, 350,000 | 7cadb2b | 58,000 (**82%**) | 66; 204; 1,823 | 0 | Passes, on 210 million attempts |
+| `uniform`, 190,000, beside 600 fenced cycles a second; up to 3 cores taken | fc5f01b | 45,000-54,000, and **28,000-37,000** while over 1.8 cores were taken | 52; 152; 411 | 0 | Passes, on 115 million attempts |
+
+The target is 120,000 a second; CPU time and the disks' operations are both near their limits. A node stays within 8 GiB, of which up to 4 are its row cache, and its Raft log within 740 of 1,024 MiB.
+At 130,000, a class of 300 small transactions a second has a p99 of **450-800 ms** (target 200), against 200-480 ms at 35,000. Classes get equal shares, so a higher rate moves the
+mix toward chains and cycles, and transfers without a deadline wait for up to 10 minutes. [The journal](capped-machines.md) has the other runs.
+
+`scripts/measure-overload.sh` runs other limits and row sizes on one machine. [limits.md](../docs/limits.md#overload) lists the cases that fail.
+
+### Overload on one machine
+
+`gollard` with 1 KB rows for 10 s, from four generators with `--part I/4 --param max_attempts=3 --allow-faults --drain-timeout 1s`. The first row has one generator and
+`--param mean_wait=1400ms`. The last two rows have five runs and one, in which the host took at most one core. No run had a violation, an election or a `LOCK_LOST`. The best goodput is the [peak's](#peak), 94,000 a second over its first 10 s.
+
+| Offered a second | Commits a second | Waiters | 2-6 member cycles: p99; longest cycle, ms | Admitted transfers: p99, ms |
+|---|---|---|---|---|
+| 45,000 | All | 68,000 | 16; 29 | 38 |
+| 90,000 | 81,000, while the waiters build up | 42,000 | 67; 214 | 168 |
+| 180,000 | 72,000-87,000 (**76**-93%) | 74,000-80,000 | **102-114;** 398 | **421-623** |
+| 450,000 | 60,000 (**63%**) | 196,000 | 134; 342 | 948 |
+| Target at twice the capacity | 85% | | 20; 2,000 | 100 |
+
+The generators take CPU time from the nodes for every transaction that they offer: 8 cores at 120,000 a second, and 13 at 450,000, with `--history`.
+While the host took 2.5 to 4 cores, the nodes committed 39,000-61,000 a second.
+A node stays within 3.1 GiB. The disk is shared too, and the host matters: see [limits.md](../docs/limits.md#overload).
+
+## Roofline
+
+Per commit, summed over the nodes. `SIDE_COMMAND='scripts/sample-nodes.sh counters'` prints the counts. Times are from one run each
+under `perf record`. A transaction makes four client calls.
+
+| | 5,000/s | 120,000/s |
+|---|---|---|
+| Raft entries | 1.8 | 1.3 |
+| Writes to peer sockets | 8.3 | 0.49 |
+| Raft log syncs | 0.97 | 0.02 |
+| Event loop iterations | 15 | 0.76 |
+| Socket and file system calls, µs | 579 | 25 |
+| Go scheduler and its wake-ups, µs | 793 | 17 |
+| Event loops, links and gRPC, µs | 259 | 21 |
+| Raft, µs | 139 | 23 |
+| Coordinators, shards and rows, µs | 190 | 53 |
+| Allocation and collection, µs | 40 | 14 |
+
+At 5,000/s nearly every message has a packet of its own and wakes a core. The system calls alone exceed the target of 320 µs, and
+batching for 10 ms, which makes a commit take 28 ms, still leaves 680 µs.
+
+At peak, those calls and the microbenchmarks of Raft, rows and gRPC (such as `go test -run - -bench Entry ./internal/engine/replication`)
+add up to about 55 µs, a third of the cost. Much of the rest is cache misses of 120-200 ns, because a loop visits each shard only about once a millisecond.
+[journal/cpu-per-commit.md](cpu-per-commit.md) has the options that trade latency for CPU.
+
+A two-member cycle takes at most eight hops and one sync: 0.65 ms at 29 µs a hop and 0.4 ms a sync. At peak each hop also waits
+for an event loop and a core.
+
+## Overloads that missed a promise or a target
+
+Beyond capacity, [flow control](../docs/flow-control.md) aims to keep every promise and 85% of the best goodput. A random search of [simulated overloads](../docs/simulation.md#overload) misses that in
+about 1 case of 100: seed 2127 has 75% goodput, and seed 5091 84%. Real processes miss it more often. [Admission](../docs/flow-control.md#limits-of-admission) has further limits.
+
+| Load | Result | Flags of `simulate load` |
+|---|---|---|
+| `gollard` with 1 KB rows, five nodes and the generators on one machine | 76-93% goodput at twice the capacity. 63% at five times, where the generators take 13 of the 32 cores. | [Seen on real processes](#overload-on-one-machine) |
+| The same at peak, while the host takes 6 to 14 of the 32 cores | Goodput fell to 15-35%, and with 18 taken one run **violated P3 and P9.** Not measured since the credits tolerate steal time. | Seen on real processes |
+| 25 dense graphs of 300 members that close at once, while five nodes and their generators saturate 6 cores | Cycles take up to 3 s, which **violates P3.** On 8 cores they take 1.3 to 2.1 s. | Seen with `scripts/measure-graph-burst.sh` |
+| A machine whose host takes half of its CPU time | Its [leaders leave](../docs/slow-nodes.md#balancing), but it can still limit the writes as a follower. With more steal time, it causes elections and is avoided. | Seen on twelve machines |
+| Small transactions at five times the CPU's capacity, if they [use no credits](../docs/flow-control.md#admission-credits) | 61-81% goodput, and 30-60% on real processes that share one core | |
+| `RunSteps` of 16 B on three nodes that share one core | 74-100% goodput | Seen on real processes |
+| About 60,000 first calls a second with a lock timeout, from one Go process on six cores | That process saturates. Goodput is 67-86%, and calls return after their limit. | Seen on real processes |
+| Tens of thousands of pipelined calls that queue for one row | 60-86% goodput. With rows of 8 KB 25-31%, and a healthy node was avoided. | Seen on real processes |
+| Large replies on a full link toward a client, to transactions without a deadline | Nothing paces them, so their transactions hold their locks for as long as the replies queue. | `--limit link --row-bytes 65536 --reads --target-rate 200 --load-percent 500 --seconds 3` |
+| Transactions of 64 KB to 3 MiB from several `Client`s, or a class name per transaction, when CPU is the limit | 26-64% goodput | Seen on real processes |
+| A cluster of one shard, with rows of 64 KB on full disks | Its leader stalled for 800 ms, which caused 2 elections and **violated P9.** A repetition at twice the capacity had no stall. | Seen on real processes |
+| `gollard` at 130,000 a second, in one run | 6 calls among 78 million attempts ended as `UNAVAILABLE` for no known cause, which **violates P9.** | [Seen on real processes](#overload) |
+| Another program that fills all disks for 1.5 s | A few cycles take up to 2.3 s, which **violates P3.** Give the nodes volumes of their own. | [Seen on seven machines](#overload) |
+| Rows of 8 KB to 1 MiB on three nodes that share two cores, in a virtual machine that takes 30 µs to map a page | 62-100% goodput with 8 KB, and 49-100% with 100 KB to 1 MiB. Five nodes with 400 shards on three cores had 56% while their heaps first grew. | Seen on real processes |
+| A stall of a node's whole process for 500 ms, as such page faults can cause | An election, which once **violated P9.** A [late event loop](../docs/flow-control.md#the-control-lane) alone causes none. | Seen on real processes |
+| Writes of 64 KiB on full links, with 300 ms of think time or from 20 `Client`s | 77-92% goodput | Seen on real processes |
+| Large pipelined calls of many `Client`s or classes on full links | Each may upload 1 MiB at once. Twenty classes had 58-66% goodput and delayed bystanders by 7 s; forty clients had cycles of up to 0.7 s, and more may exceed P3. | Seen on real processes |
+| Writes of 256 KiB to 1 MiB on a full link | Goodput as low as 77%, and cycles of up to 0.7 s. Small commits beside such writes have a p99 of 1-4 s. | `--limit link --row-bytes 1048576 --loops 4` |
+| Reads of 128 KB or more in transactions, which fill the nodes' links toward several `Client`s | 68-89% goodput. Small transactions keep as little as 13% of their rate. | Seen on real processes |
+| The first 5 to 30 s of a write load on full disks | Checkpoints are deferred, so goodput is up to twice what the disks sustain. Later it can be half of that burst, at about 90% of a closed loop that follows it. | Seen on real processes |
+| Rows of 1 KB at the capacity of disks whose log holds only 8 s of their bandwidth | 84% goodput | `search --runs 1 --seed 5091` |
+| Commits of 3 MiB on full disks | 73-86% goodput. With 40% steal time, one run avoided healthy nodes and **violated P3.** | Seen on real processes |
+| A sudden load of 16 KB rows on disks with 300 IOPS | Up to 12 s at a fifth of the capacity. At capacity, cycles take up to 0.4 s. | Seen on real processes |
+| A stalled table whose transactions are spread over 200 classes | Its goodput returns up to 6 s after the stall. Bystanders are not delayed. | Seen on real processes |
+| One link that is much slower than the others, on nodes that share cores | Its node may not count as [slow](../docs/slow-nodes.md), and then limits the whole cluster. | `measure-overload.sh`, cases `one-link-*` |
