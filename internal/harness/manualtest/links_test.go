@@ -74,7 +74,7 @@ func TestJournalIndexListsEveryEntry(t *testing.T) {
 // The journal's entries are exempt, because they refer to the manual and the code of their time.
 func TestLinksOfTheManualResolve(t *testing.T) {
 	t.Chdir(moduleRoot)
-	for _, sourcePath := range listFiles(t, "*.md", "docs/*.md", "spec/*.md", journalIndexPath) {
+	for _, sourcePath := range listFiles(t, "*.md", "docs/*.md", "docs/*/*.md", "spec/*.md", journalIndexPath) {
 		for _, target := range listLinks(t, sourcePath) {
 			relativePath, anchor, hasAnchor := strings.Cut(target, "#")
 			targetPath := sourcePath

@@ -33,10 +33,10 @@ func newBenchCommand() *cobra.Command {
 	f.load.register(command)
 	flags, options := command.Flags(), &f.load.options
 	flags.StringVar(&f.configPath, "config", "", configFlagUsage)
-	flags.StringVar(&options.Postgres.URL, "postgres", "", "send the load to the PostgreSQL server at `URL` instead")
+	flags.StringVar(&options.Postgres.URL, "postgres", "", "send the load to the PostgreSQL or CockroachDB server at `URL` instead")
 	flags.Uint16Var(&options.Postgres.Connections, "postgres-connections", 0,
 		"limit on open PostgreSQL transactions (default: all free connections)")
-	flags.Uint16Var(&options.MaxNodes, "max-nodes", 0, "limit on the nodes to connect to (default: the client's)")
+	flags.Uint16Var(&options.MaxNodes, "max-nodes", 0, "limit on the nodes to connect to (default: the client's, 512)")
 	flags.BoolVar(&options.AllowFaultOutcomes, "allow-faults", false,
 		"accept transactions that end as UNAVAILABLE, LOCK_LOST, OVERLOADED or OUTCOME_UNKNOWN")
 	flags.BoolVar(&options.SkipFinalRead, "skip-final-read", false, "do not read and check the written rows")

@@ -34,7 +34,7 @@ func (f *loadFlags) registerWorkload(command *cobra.Command) {
 	flags.StringVar(&selected.Name, "workload", "gollard", "one of "+strings.Join(workload.GetNames(), ", "))
 	flags.Float64Var(&selected.Rate, "rate", 1000, "transactions per second, summed over all parts")
 	flags.DurationVar(&selected.Duration, "duration", 10*time.Second, "how long transactions keep arriving")
-	flags.Uint64Var(&selected.Seed, "seed", 1, "random seed")
+	flags.Uint64Var(&selected.Seed, "seed", 1, "random seed; equal flags give equal transactions")
 	flags.StringToStringVar(&selected.Parameters, "param", nil, "workload parameter, as `name=value`; repeatable")
 	flags.Var(&f.options.Part, "part", "send only part I of N of the load, with I from 1")
 }
@@ -46,11 +46,14 @@ func (f *loadFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.startAt, "start-at", "", "start the schedule at `TIME`: RFC 3339, or Unix seconds")
 	flags.StringVar(&f.options.ResultsPath, "results", "", "write one JSON line per transaction to `FILE`")
 	flags.StringVar(&f.options.HistoryPath, "history", "", "record every call and reply in `FILE`, for verify")
-	flags.IntVar(&f.options.Workload.ClientCount, "clients", 0, "run a closed loop of `N` clients, summed over all parts, instead of --rate")
-	flags.BoolVar(&f.options.DisableShardAffinity, "no-shard-affinity", false, "begin each transaction on a random node")
-	flags.BoolVar(&f.options.Pipeline, "pipeline", false, "send the steps that no sleep or barrier separates as one call, the commit included")
-	flags.BoolVar(&f.options.Idempotent, "idempotent", false, "like --pipeline, and send each transaction of one call as a unary call with an idempotency key")
-	flags.Float64Var(&f.options.DuplicateShare, "duplicate-share", 0.05, "with --idempotent, send this `SHARE` of the calls twice")
+	flags.IntVar(&f.options.Workload.ClientCount, "clients", 0, "run a closed loop of `N` clients, summed over all parts, instead of --rate; "+
+		"for uniform, ledger, hot-account, orders and the contention workloads")
+	flags.BoolVar(&f.options.DisableShardAffinity, "no-shard-affinity", false, "begin each transaction on a random node, not on the leader of its first key")
+	flags.BoolVar(&f.options.Pipeline, "pipeline", false, "send the steps that no sleep or barrier separates as one call, the commit included; "+
+		"a lock with a timeout or a cancel keeps its own call")
+	flags.BoolVar(&f.options.Idempotent, "idempotent", false, "like --pipeline, and send each transaction of one call and without a deadline "+
+		"as a unary call with an idempotency key, until it has a result")
+	flags.Float64Var(&f.options.DuplicateShare, "duplicate-share", 0.05, "with --idempotent, send this `SHARE` of the calls twice at once")
 	flags.DurationVar(&f.options.DrainTimeout, "drain-timeout", 0, "abandon transactions that are open this long after the last arrival (default: never)")
 	flags.DurationSliceVar(&f.options.FaultTimes, "fault-at", nil, "exempt the 10 s from these `TIMES` of the run, such as 30s,2m, from the check of a sustained rate")
 	flags.DurationVar(&f.options.Snapshots.SumInterval, "snapshot-interval", 0, "also sum all rows in a snapshot at this interval (default: never)")

@@ -33,24 +33,30 @@ func registerCommand(constructor func() *cobra.Command) {
 	commandConstructors = append(commandConstructors, constructor)
 }
 
-// Run executes the command line arguments and returns the exit status.
-func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	var isParsed atomic.Bool // An abandoned command still runs.
+// NewRootCommand returns the tree of all commands.
+func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "edgechase",
 		Short:         "A sharded, replicated transactional store with edge-chasing deadlock detection",
 		SilenceUsage:  true,
 		SilenceErrors: true,
-		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
-			isParsed.Store(err == nil)
-			return err
-		},
 	}
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor())
 	}
 	wrapIntegerFlags(root)
+	return root
+}
+
+// Run executes the command line arguments and returns the exit status.
+func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	var isParsed atomic.Bool // An abandoned command still runs.
+	root := NewRootCommand()
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+		isParsed.Store(err == nil)
+		return err
+	}
 	root.SetArgs(arguments)
 	root.SetIn(stdin)
 	root.SetOut(stdout)

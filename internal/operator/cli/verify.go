@@ -31,7 +31,7 @@ func newVerifyCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&options.DataDirectories, "data-dir", nil,
-		"directory to search for event logs and faults.jsonl (repeatable)")
+		"directory to search recursively for *.events, runs.json, recoveries.json and faults.jsonl (repeatable)")
 	flags.StringArrayVar(&options.HistoryPaths, "history", nil,
 		"client history from bench --history (repeatable); needed for P5, P8 and P9")
 	flags.StringArrayVar(&options.FaultPaths, "faults", nil, "fault schedule in JSON Lines (repeatable)")

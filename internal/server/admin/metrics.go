@@ -14,7 +14,9 @@ import (
 	"github.com/edgechase/edgechase/internal/base/pki"
 	"github.com/edgechase/edgechase/internal/engine"
 	"github.com/edgechase/edgechase/internal/engine/health"
+	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
+	"github.com/edgechase/edgechase/internal/server/eventloop"
 	"github.com/edgechase/edgechase/internal/server/transport"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
 	"github.com/edgechase/edgechase/internal/storage/diskshare"
@@ -57,16 +59,28 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		output <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
 	}
-	w := metricWriter{output: output}
+	metricWriter{output: output}.writeAllMetrics(status, waitHistograms, c.scraperExpiry)
+}
+
+// CollectPlaceholderMetrics sends every metric of a node to output, with placeholder values. It is the source of the manual's list.
+func CollectPlaceholderMetrics(output chan<- prometheus.Metric) {
+	expiry := time.Unix(1, 0)
+	status := &NodeStatus{TLS: &pki.Status{Expiry: expiry, AuthorityExpiry: expiry}, ClientExpiry: expiry, Loops: make([]eventloop.Stats, 1)}
+	status.Load.MoveCounts = map[string]uint64{"": 0}
+	metricWriter{output: output}.writeAllMetrics(status, map[string]*loop.Histogram{"": {}}, expiry)
+}
+
+func (w metricWriter) writeAllMetrics(status *NodeStatus, waitHistograms map[string]*loop.Histogram, scraperExpiry time.Time) {
 	w.writeTransactionMetrics(&status.Stats)
 	for class, histogram := range waitHistograms {
-		w.withLabel("class", class).writeHistogram("lock_wait_seconds", "Durations of the lock waits that ended on this node.", histogram)
+		w.withLabel("class", class).writeHistogram("lock_wait_seconds", "Durations of the lock waits that ended on this node, by the waiter's class. "+
+			"A node names its first 32 classes, and counts later ones as other.", histogram)
 	}
 	w.writeDetectorMetrics(&status.Stats)
 	w.writeRaftMetrics(status)
 	w.writeLinkMetrics(&status.Links)
 	w.writeNodeMetrics(status)
-	w.writeTLSMetrics(status, c.scraperExpiry)
+	w.writeTLSMetrics(status, scraperExpiry)
 	w.withLabel("store", "event_log").writeDiskFull(status.IsEventLogFull)
 	w.withLabel("store", "raft_log").writeDiskMetrics(&status.RaftLog.Stats, status.RaftLog.DiskBytes)
 	w.withLabel("store", "rows").writeDiskMetrics(&status.Rows.Stats, status.Rows.DiskBytes)
@@ -109,24 +123,26 @@ func (w metricWriter) writeFlag(name, help string, isSet bool) {
 
 func (w metricWriter) writeDetectorMetrics(stats *engine.Stats) {
 	w.writeCounter("deadlock_aborts_total", "Deadlock victims decided on this node.", stats.DeadlockAborts)
-	w.writeCounter("refused_increments_total", "Increments that were too near a bound to share their row.", stats.RefusedIncrements)
+	w.writeCounter("refused_increments_total", "Increments that were too near a bound, and waited for the whole row.", stats.RefusedIncrements)
 	w.writeCounter("out_of_order_grants_total", "Cycles broken without a victim by reordering a queue.", stats.OutOfOrderGrants)
-	w.writeCounter("detector_probes_total", "Probe messages sent.", stats.Probes)
+	w.writeCounter("detector_probes_total", "Probes and the other messages of the search for cycles.", stats.Probes)
 	w.writeCounter("detector_messages_total", "Detector messages sent, repair and resolution included.", stats.DetectorMessages)
 	w.writeCounter("detector_sent_bytes_total", "Size of the detector messages sent.", stats.DetectorBytes)
-	w.writeCounter("expired_pins_total", "Pins that expired before their resolution ended.", stats.ExpiredPins)
+	w.writeCounter("expired_pins_total", "Pins that expired before their resolution ended. It rises with slow disks or links.", stats.ExpiredPins)
 	w.writeGauge("snapshot_views", "Open snapshots, counted once for each replica on this node.", float64(stats.SnapshotViews))
-	w.writeGauge("restoring_shards", "Shards led by this node whose restore or import has not finished.", float64(stats.RestoringShards))
-	w.writeGauge("fences", "Fences that block the rows of a released transaction.", float64(stats.Fences))
+	w.writeGauge("restoring_shards", "Shards led by this node that refuse clients until a restore or import finishes.", float64(stats.RestoringShards))
+	w.writeGauge("fences", "Fences that keep a released victim's rows closed until its other shards answer.", float64(stats.Fences))
 	w.writeGauge("oldest_fence_seconds", "Age of the oldest fence that blocks rows.", stats.OldestFence.Seconds())
 	w.writeHistogram("cycle_lifetime_seconds",
-		"Time from a cycle's closing wait until the victim's row in it was grantable.", &stats.CycleLifetimes)
+		"Time from a cycle's closing wait until the victim's row in it was grantable. "+
+			"It compares the clocks of two nodes. The command verify measures all of the victim's rows.", &stats.CycleLifetimes)
 }
 
 func (w metricWriter) writeRaftMetrics(status *NodeStatus) {
 	stats := &status.Replication
 	w.writeGauge("configured_shards", "Shards in the cluster.", float64(status.ShardCount))
-	w.writeGauge("serving_shards", "Shards that this node leads with an open lock table.", float64(len(status.ServingShards)))
+	w.writeGauge("serving_shards", "Shards that this node leads with an open lock table. "+
+		"The sum over all nodes equals configured_shards when every shard is available.", float64(len(status.ServingShards)))
 	w.writeGauge("raft_replicas", "Replicas on this node.", float64(stats.Replicas))
 	w.writeGauge("raft_leaders", "Replicas that lead their shard.", float64(stats.Leaders))
 	w.writeGauge("raft_recovering_replicas",
@@ -135,23 +151,25 @@ func (w metricWriter) writeRaftMetrics(status *NodeStatus) {
 	w.writeGauge("raft_data_lost_replicas", "Replicas whose shard is stopped because it has lost data.", float64(stats.DataLostReplicas))
 	w.writeGauge("raft_leaderless_replicas", "Replicas that know no leader.", float64(status.LeaderlessReplicas))
 	w.writeGauge("raft_degraded_shards", "Led shards with too few replicas, or one that lags or is not usable.", float64(status.DegradedShards))
-	w.writeGauge("raft_critical_replicas", "Replicas whose shard stops if this node stops.", float64(stats.CriticalReplicas))
+	w.writeGauge("raft_critical_replicas", "Replicas whose shard stops if this node stops or restarts. "+
+		"A peer's full disk counts only once that peer lags; the commands status and check-stop ask the peers.", float64(stats.CriticalReplicas))
 	w.writeGauge("raft_memory_log_bytes", "Size of the log entries held in memory.", float64(stats.MemoryLogBytes))
-	w.writeGauge("raft_lag_seconds", "Time that this node needs to sync the entries that it lacks.", stats.Lag.Seconds())
-	w.writeGauge("disk_debt", "Backlog of checkpoints and compactions, from 0 to 1, which slows writers.", stats.Debt)
+	w.writeGauge("raft_lag_seconds", "Time that this node needs to sync the entries that it lacks. Above 0.5, it slows its shards.", stats.Lag.Seconds())
+	w.writeGauge("disk_debt", "Backlog of checkpoints and compactions, from 0 to 1. Above 0, it slows the node's shards.", stats.Debt)
 	w.writeGauge("raft_retained_log_bytes", "Size of the entries on disk for replicas that are down or lag.", float64(stats.RetainedLogBytes))
-	w.writeCounter("raft_retained_log_errors_total", "Failed writes and reads of those entries.", stats.RetainedLogErrors)
+	w.writeCounter("raft_retained_log_errors_total", "Failed writes and reads of the retained log.", stats.RetainedLogErrors)
 	w.writeCounter("raft_elections_total", "Elections started.", stats.ElectionsStarted)
 	for cause := range replication.ElectionCauseCount {
-		w.withLabel("cause", cause.String()).writeCounter("raft_election_causes_total", "Elections started, by cause.", stats.ElectionsByCause[cause])
+		w.withLabel("cause", cause.String()).writeCounter("raft_election_causes_total", "Elections started, by cause: no_leader follows a start, and retry a split vote. "+
+			"The candidate logs each as 'election started', with its shard and last leader.", stats.ElectionsByCause[cause])
 	}
 	w.writeCounter("raft_step_downs_total", "Leaderships given up after a lost quorum or a disk stall.", stats.StepDowns)
 	w.writeCounter("raft_handovers_total", "Planned leader moves started.", stats.HandoversStarted)
-	w.writeCounter("raft_rebuilds_total", "Automatic replica moves started.", stats.RebuildsStarted)
+	w.writeCounter("raft_rebuilds_total", "Automatic replica moves that this node started as the leader.", stats.RebuildsStarted)
 	w.writeCounter("raft_applied_entries_total", "Log entries applied.", stats.EntriesApplied)
 	w.writeCounter("raft_sent_messages_total", "Replication messages sent.", stats.MessagesSent)
-	w.writeCounter("raft_snapshot_sent_bytes_total", "Size of the snapshots sent.", stats.SnapshotBytesSent)
-	w.writeCounter("raft_installed_snapshots_total", "Snapshots installed.", stats.SnapshotsInstalled)
+	w.writeCounter("raft_snapshot_sent_bytes_total", "Size of the replica copies sent.", stats.SnapshotBytesSent)
+	w.writeCounter("raft_installed_snapshots_total", "Replica copies installed.", stats.SnapshotsInstalled)
 }
 
 func (w metricWriter) writeLinkMetrics(stats *transport.Stats) {
@@ -174,10 +192,10 @@ func (w metricWriter) writeLinkMetrics(stats *transport.Stats) {
 }
 
 func (w metricWriter) writeNodeMetrics(status *NodeStatus) {
-	w.writeFlag("draining", "1 while the node is shutting down.", status.IsDraining)
+	w.writeFlag("draining", "1 from SIGTERM until the exit.", status.IsDraining)
 	w.writeFlag("config_outdated", "1 while cluster.yaml has an older node list than the node.", status.IsConfigOutdated)
 	w.writeGauge("unread_reply_bytes", "Memory held for clients that are behind in reading.", float64(status.UnreadReplyBytes))
-	w.writeFlag("overloaded", "1 while the node delays new transactions for a CPU, a disk or a link.", status.IsOverloaded)
+	w.writeFlag("overloaded", "1 while the node delays new transactions because a CPU, a disk or a link is at its limit, here or on another node.", status.IsOverloaded)
 	w.writeGauge("load", "The highest load of the node's cores and event loops. 1 means saturated.", status.Load.GetPeak())
 	for reason, count := range status.Load.MoveCounts {
 		w.withLabel("reason", reason).writeCounter("balancer_moves_total", "Leaders that the balancer has handed over from this node.", count)
@@ -202,7 +220,7 @@ func (w metricWriter) writeNodeMetrics(status *NodeStatus) {
 
 func (w metricWriter) writeSchedulerMetrics(stats *diskio.SchedulerStats) {
 	w.writeFlag("disk_bottleneck", "1 while the disk is so often saturated that the node slows its scrubs.", stats.IsBottleneck)
-	w.writeCounter("disk_reads_total", "Reads of the row store's files, without the scrub.", stats.Reads.Count)
+	w.writeCounter("disk_reads_total", "Reads of the row store's files, without the scrub, and with those that the page cache answers.", stats.Reads.Count)
 	w.writeCounter("disk_read_bytes_total", "Bytes that the row store has read, without the scrub.", stats.Reads.Bytes)
 	w.writeValue("disk_read_seconds_total", "Duration of the row store's reads. Its rate is the mean number in flight.",
 		prometheus.CounterValue, stats.Reads.Duration.Seconds())
@@ -212,17 +230,18 @@ func (w metricWriter) writeSchedulerMetrics(stats *diskio.SchedulerStats) {
 		"copy":        stats.BackgroundBytes[diskshare.Copy],
 		"maintenance": stats.BackgroundBytes[diskshare.Maintenance] + stats.BackgroundBytes[diskshare.FirstScrub],
 	} {
-		w.withLabel("work", work).writeCounter("disk_transferred_bytes_total", "All writes to the disk, and the scrub's reads.", byteCount)
+		w.withLabel("work", work).writeCounter("disk_transferred_bytes_total", "All writes to the disk, and the scrub's reads. "+
+			"The work maintenance is those reads and new log segments, and other is mostly the event log.", byteCount)
 	}
 }
 
 func (w metricWriter) writeDiskFull(isFull bool) {
-	w.writeFlag("disk_full", "1 while a write waits for disk space, or the volume has none.", isFull)
+	w.writeFlag("disk_full", "1 while a write waits for space, or the store's volume has less than 1 MiB or no inode free.", isFull)
 }
 
 func (w metricWriter) writeDiskMetrics(stats *diskio.Stats, diskBytes int64) {
 	w.writeGauge("disk_used_bytes", "Size of the store's files.", float64(diskBytes))
-	w.writeCounter("disk_written_bytes_total", "Bytes written and synced, compactions excluded.", stats.WrittenBytes)
+	w.writeCounter("disk_written_bytes_total", "Bytes written and synced, compactions excluded. For rows, that is before compression.", stats.WrittenBytes)
 	w.writeGauge("disk_stall_seconds", "Age of the sync in progress.", stats.StallDuration.Seconds())
 	w.writeDiskFull(stats.IsFull)
 	w.writeCounter("disk_scrubs_total", "Completed verifications of all files.", stats.ScrubCount)

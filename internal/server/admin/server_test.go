@@ -108,11 +108,13 @@ func checkMetrics(t *testing.T, page string) {
 	problems, err := promlint.New(strings.NewReader(strings.TrimPrefix(page, "200 OK\n"))).Lint()
 	require.NoError(t, err)
 	require.Empty(t, problems)
-	manual, err := os.ReadFile("../../../docs/monitoring.md")
+	reference, err := os.ReadFile("../../../docs/reference/metrics.md")
 	require.NoError(t, err)
 	for _, match := range regexp.MustCompile(`# TYPE edgechase_(\w+)`).FindAllStringSubmatch(page, -1) {
-		require.Contains(t, string(manual), "`"+match[1])
+		require.Contains(t, string(reference), "`"+match[1]+"`")
 	}
+	manual, err := os.ReadFile("../../../docs/monitoring.md")
+	require.NoError(t, err)
 	alerts, err := os.ReadFile("../../../deploy/alerts.yaml")
 	require.NoError(t, err)
 	for _, name := range regexp.MustCompile(`edgechase_\w+`).FindAllString(string(alerts)+string(manual), -1) {
