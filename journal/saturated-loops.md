@@ -57,6 +57,17 @@ The kept version, on a quiet machine and a later commit, in the closed loop with
 
 So it saves 12%, and a saturated node's commit call takes 14% longer, although whole transactions end 7% sooner. It was not measured again with `gollard`.
 
+**It also halved an interactive hot row,** whose holder's commit waited for the next iteration. A loop now skips the interval for 4 ms after a grant with a contended key.
+`hot-account` with 50 clients beside `uniform`, on three nodes and 8 cores, with the interval switched each second. Mean commits a second of the hot row, without and with the interval:
+
+| `uniform`; loops busy | Before | After, in another run |
+|---|---|---|
+| 40,000 a second; 68-72% | 1,187; **570** | 783; 755 |
+| 55,000; 77% | 522; **272** | 500; 589 |
+| 70,000; 84-89% | 248; 216 | 171; 173 |
+
+A shard's loop still waits if the holder's coordinator is another one. `gollard` has contended rows on most loops, so it now gains less from the interval; that was not measured.
+
 ## By stage
 
 `perf` on five nodes with 32 cores, in percent; bd8051b4 and then 84f201d6, which also has [the uncontended path](uncontended-path.md). A sample counts for the first row that its stack matches.

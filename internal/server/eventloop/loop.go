@@ -32,8 +32,8 @@ type Loop struct {
 	inbox      *inbox
 	stats      Stats
 	heartbeats sharedRepeater
-	// iterationStart is a reading of readQueueClock.
-	iterationStart time.Duration
+	// iterationStart and holderCallDeadline are times of readQueueClock.
+	iterationStart, holderCallDeadline time.Duration
 }
 
 func newLoop(group *Group, index, loopCount int, cluster *config.Cluster) *Loop {
@@ -45,7 +45,7 @@ func newLoop(group *Group, index, loopCount int, cluster *config.Cluster) *Loop 
 		Random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:      group.logger,
 	}}
-	l.Context.RunInBackground = l.runInBackground
+	l.Context.RunInBackground, l.holderCallDeadline = l.runInBackground, readQueueClock()
 	l.heartbeats.repeater = scheduler.NewHeartbeatRepeater(cluster.Timers)
 	driver{l}.UpdateTime()
 	return l
@@ -113,7 +113,7 @@ func (l *Loop) run() {
 
 // waitForWork sleeps until an input arrives or a timer is due. It returns false once the group stops.
 func (l *Loop) waitForWork(timer *wakeUpTimer) bool {
-	if delay := l.group.pacer.computeDelay(l.iterationStart); delay > 0 && !l.scheduler.HasWork() {
+	if delay := l.group.pacer.computeDelay(l.iterationStart); delay > 0 && l.iterationStart >= l.holderCallDeadline && !l.scheduler.HasWork() {
 		l.inbox.waitForUrgentMessage(delay)
 		l.paceIteration()
 	} else if l.beginSleep() {

@@ -11,6 +11,8 @@ const (
 	minPacedUtilization, fullyPacedUtilization = 0.65, 0.8
 	maxBusyInterval                            = 2 * time.Millisecond
 	utilizationWeight                          = 0.25
+	// Beside a client that takes longer than holderCallTimeout for its next call, the interval matters little.
+	holderCallTimeout = 2 * maxBusyInterval
 )
 
 // busyPacer keeps the loops of a nearly saturated node from filling their remaining time with short iterations. Each of those costs
@@ -35,3 +37,6 @@ func (p *busyPacer) updateInterval(now time.Duration, loopCount int) {
 func (p *busyPacer) computeDelay(start time.Duration) time.Duration {
 	return start + time.Duration(p.interval.Load()) - readQueueClock()
 }
+
+// ExpectHolderCall suspends the busy interval after a client has been granted a contended row, which would otherwise pass on at most once per interval.
+func (l *Loop) ExpectHolderCall() { l.holderCallDeadline = l.iterationStart + holderCallTimeout }

@@ -69,3 +69,26 @@ func TestOnlyAnUrgentMessageEndsTheBusyInterval(t *testing.T) {
 		require.Equal(t, loop.iterationStart, readQueueClock())
 	})
 }
+
+func TestHolderOfAContendedRowSuspendsTheBusyInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const arrivalDelay = maxBusyInterval / 4
+		group, _, _ := newManualGroup(1)
+		group.pacer.interval.Store(int64(maxBusyInterval))
+		loop := group.Loops[0]
+		timer := newWakeUpTimer(loop.inbox.wakeUp)
+		defer timer.timer.Stop()
+		measureWait := func() time.Duration {
+			time.AfterFunc(arrivalDelay, func() { loop.PostUrgent(func() {}) })
+			loop.waitForWork(timer)
+			defer loop.runIteration()
+			return readQueueClock() - loop.iterationStart
+		}
+		loop.runIteration()
+		loop.ExpectHolderCall()
+		for range holderCallTimeout / arrivalDelay {
+			require.Equal(t, arrivalDelay, measureWait())
+		}
+		require.Equal(t, maxBusyInterval, measureWait())
+	})
+}

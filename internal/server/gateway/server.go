@@ -53,6 +53,8 @@ type Loop interface {
 	IsLate() bool
 	// AfterFlush runs callback once, on any goroutine, when the node next writes to its peers.
 	AfterFlush(callback func())
+	// ExpectHolderCall reports that a client has been granted a contended row.
+	ExpectHolderCall()
 	// Coordinator returns the loop's transaction coordinator.
 	Coordinator() *coordinator.Coordinator
 	// Snapshots returns the loop's driver of snapshots and restores.

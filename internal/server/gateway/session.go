@@ -141,6 +141,9 @@ func (s *session) sendPlacement() {
 }
 
 func (s *session) queueReply(reply *pb.Reply) {
+	if len(reply.GetContendedKey()) > 0 && reply.GetOutcome() == pb.Outcome_OUTCOME_UNSPECIFIED {
+		s.loop.ExpectHolderCall()
+	}
 	s.pendingCount--
 	s.outbox.addReply(reply)
 	s.scheduleFlush()
