@@ -79,6 +79,30 @@ Five nodes and 400 shards on 32 cores at adbfffb; three runs with new seeds. The
 Resolution now limits the large rows, at 25,000 to 30,000 victims a second, each with five fences and a certificate. The upgraders
 all wait on one event loop, whose profile is flat; they took 1.45 s at 32b2f71. [bulk-resolutions.md](bulk-resolutions.md) continues from here.
 
+## Many graphs at once
+
+`scripts/measure-graph-burst.sh` closes 25 graphs of 300 on 50 beside a saturating load. On 6 cores, detection was three quarters of a cycle's lifetime. The profile was flat, and admission had
+already cut the other load to a fifth. Counts of messages per 100 ms showed the waste. The 1,250 locks probed their 30 holders, and then most of them started a sweep.
+Those messages delayed the lock requests, so the graphs took up to a second to form. Each first sweep saw about 120 of its 300 waiters, and the others needed a second or third.
+
+Now a lock delays its sweep while four run on its loop, and the budget for the probes of widely shared locks is a fifth. A burst then starts with about 70 sweeps, whose plans see 260 to 300 waiters.
+The delay is at most half a second, and a sweep that waits for a silent shard does not count.
+
+| Longest cycle on 6 cores of a busy host, s | Runs |
+|---|---|
+| Before | 1.9, 1.9, 2.0, 2.2, 2.2, 2.3, 3.6 |
+| Only the limit on sweeps, at eight | 2.7, 3.9 |
+| Only the smaller budget | 1.6, 2.1 |
+| **Both** | 1.4, 1.7; with eight sweeps 1.6, 1.8 |
+| Both, and no such probe while two sweeps run | 1.1, 1.2, 1.3, 1.4, 1.9, 3.5 |
+| Both, with a quarter of that budget | 1.7, 3.0 |
+
+The other load's rate varied from 11,000 to 23,000 a second among those runs, so the table shows little more than that the limit alone does not help. On a machine without other work, in alternation,
+six runs took 1.4, 1.5, 1.7, 1.9, 2.1 and 3.3 s before, and 1.5 to 1.8 s after. That commit has other changes to the engine too. On 5 cores of the busy host, six runs took 1.7 to 3.3 s.
+
+Three more changes showed no gain in that noise, or in the simulator, and were dropped: a second sweep during congested resolutions, 450 instead of 250 ms for new waits to join a sweep, and 2 instead of 32 urgent victims per plan.
+What remains is the resolution: 7,000 victims cost about 200,000 messages and 0.7 s of all loops, and the waits that missed the first sweep are planned only after it.
+
 ## Known limits
 
 - Up to two cycles of a hub with at most 128 readers are broken by ordinary probes before its sweep starts, so it can cost three victims where one suffices.

@@ -52,6 +52,22 @@ On five real processes with disks of 16 MiB/s, on six cores (three alternating r
 
 A stopped node still delays the transactions that it leads or coordinates, which are the p99. A closed loop gains little, because its clients gather there.
 
+## The cost to bystanders
+
+Under overload, small transactions of another class have up to five times the p99 that they had without the budget. `simulate load --load-percent 200` shows it, in ms, with one seed each:
+
+| | `--limit disks`, 1 KB | `shard`, 1 KB | `link`, 64 KB |
+|---|---|---|---|
+| 0fdc673b | 78 | 57 | 186 |
+| With the budget | 229 | 289 | 302 |
+| Nothing in flight beyond the window | 302 | 135 | 308 |
+| Commits of under 600 bytes ignore the budget | 185 | 144 | 226 |
+| An eighth of the budget while most nodes' windows are full | 200 | 263 | 309 |
+| An eighth of the budget | 101 | 98 | 172 |
+
+The first guess was the quarter in flight. The second was that all nodes lag in an even overload, but one at a time does, so that rule hardly ever applied.
+A smaller budget helps most, with 0-3% less goodput on disks and 8% less on links. It would also give up the tolerance of erratic machines, which is the budget's purpose, and hide the lag by which a slow disk is avoided. None was kept.
+
 ## What remains
 
 - A disk that stays slower still sets the pace after 0.5 s, until its node is [avoided](limiting-disk-or-link.md). The lag of an avoided node has no bound, so P3 can fail if a second replica of its shards dies.

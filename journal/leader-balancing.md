@@ -91,9 +91,26 @@ A build in which every leader moves as often as it may made about 10 moves a sec
 `gollard` with snapshots and listings; `gollard` in three zones with `kill-zone`, `empty-disk` and `stop`; `ledger` with increments, snapshots, kills, pauses and partitions;
 `counter` with kills; `hot-account`, pipelined, on two shards; `rings` of up to 100 members. Restores, drains and bursts of dense graphs were not run with it.
 
+## A slowness that moves
+
+In the simulator, the rate falls for 0.8 s after a change before the peers look idle, relief starts at 1.3 s, and the rate is back at 2.2 s. These are means of four seeds, whose spread is 2 points:
+
+| Change | Share |
+|---|---|
+| None | 78.0% |
+| Loads averaged with a weight of 0.7 instead of 0.4 | 78.1% |
+| Relief from a sum of 0.6 instead of 1 | 78.6% |
+| The queue delay averaged with 0.5 instead of 0.2 | 78.8% |
+| A relieved node takes shards back after 2 s instead of 10 | 79.9% |
+| A target takes twice the load in a round | 79.9% |
+| **After 5 s, and four times the load for relief only** | 80.3% |
+| That, and 0.4 for the queue delay | 81.0% |
+
+Five real nodes of two cores kept 76, 77 and 93% before; the last had a disturbed even run. With the last row they kept 86-92% in six runs, but three even runs beside other work moved 31 to 97 leaders, against 0, 0 and 153.
+So the trigger stays as it was. That kept 87, 92 and 89%. Six shorter even runs, with either weight, moved none. The real runs include other changes to the engine, and the effect on separate machines is not measured.
+
 ## Still open
 
-- A change of speed costs about 2 s at a reduced rate: 1 s to tell it from noise, and 1 s for the moves and for clients to learn of them. Twice the intake and offers per round left the simulator's 79% unchanged.
 - A slower processor without steal time shows only as load. If its only shard saturates it, that shard looks hot by itself, and stays.
 - Shards do not move between the loops of one node. A hot shard's neighbors go to other nodes.
 - A new leader's row cache is cold.

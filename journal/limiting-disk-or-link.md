@@ -20,6 +20,8 @@ Each figure is one run of `scripts/measure-balancing.sh` with four nodes, on a m
 | Only this node delays transactions for a link | | Avoided late, or not | Wrong guess: its peers do so too, for their links to it. |
 | It has done so for 2.5 s, and its round trip is twice that of others (kept) | | Avoided after 4-7 s | |
 
+With five nodes, six later runs kept 78, 80, 82, 83, 85 and 87% with the slow link, from the 15th second on. The rate recovered after 3 to 8 s. Each run had 590 to 960 leader changes, which were not examined.
+
 Flow control hides a slow link well. In the steady state its lag is 30-100 ms and its round trip 22 ms against 8. Its benchmark takes 13-28 ms, of which the discount for CPU waits often leaves 1.
 Once the node is avoided, its lag grows, and that keeps it avoided until it has caught up.
 

@@ -184,3 +184,30 @@ It ran to its end with 260 faults and 15,615,452 commits. No node reported lost 
 
 The backlog now drains: that largest one within three minutes. `OVERLOADED` fell from 7,632,221 to 40,413, and the transaction p99 from 833 s to 153 s.
 Both are still far above those of 1c38a0b. The violations were not traced, no shorter test reproduces them, and the runs do not separate the machine's load from a regression since 1c38a0b.
+
+## After the redesign of admission and timers
+
+All runs have 1 KB rows and slow nodes, on 8 cores of their own, while builds and tests used the other 24 and shared the disk. Ten minutes pass at bd8051b4 (seed 8765, 79 faults), and with the [limit on sweeps](dense-graphs.md#many-graphs-at-once) and demotion (seed 4242, 81 faults).
+
+**The hour at bd8051b4 fails P3 three times.** It also did not finish: after 54 minutes, 260 faults and 14.2 million commits, another program filled the disk, so there was no final read. The 3,241 violations after that moment are those of five full disks.
+Until then there was none of P9. The backlogs had reached 280,000 transactions before; in the first 20 minutes, at most 22,000 were open.
+
+The three cycles took 2.03 to 2.09 s. One was traced, in a `dense` graph:
+
+| Second | Event |
+|---|---|
+| 0 | It closes, while a backlog drains. |
+| 0.4 | `slow-cpu` leaves node 4, the resolver, a tenth of the time. Its loop is 100 to 270 ms late. |
+| 0.7, 1.3 | Two attempts expire. In the second, the resolver's pin request to itself waits for 630 ms. |
+| 1.7 | The third aborts the victim. Its collector is on node 4 too, and lifts the fences half a second later. |
+| 2.2 | Node 4 is avoided, 1.8 s after the fault began. |
+
+The health score counts ticks of 100 ms, and a loop that is so late skips most of them. So the more starved a node was, the later it was avoided. A late tick now counts twice. Three times would let two pauses move a median.
+
+| | Before | After |
+|---|---|---|
+| Unit test with pauses of 180-270 ms: median; longest time until it is avoided | 1.6; 1.7 s | 0.9; 1.2 s |
+| The soak with `gollard` at 8,000, `dense` at 300 and ten faults of `slow-cpu`, once each: that time | 1.4-2.2 s | 1.2-1.8 s |
+| Late cycles in that run; the longest | 26; 2.4 s | 0; 1.0 s |
+
+The second run has other changes to the engine too. The simulator has no test of this case.
