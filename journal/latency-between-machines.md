@@ -54,3 +54,39 @@ on average, instead of 1.5. But staging would run ahead of the commits, and one 
 
 A step from idle to the peak commits 65,000-105,000 in its first second. On some hosts, loops then ran at a third of their speed for up to 8 s without any steal time,
 probably because the host had reclaimed the memory of the idle guest. The balancer moved their leaders, and 4-15% of the first window was late. Later runs therefore follow 20 s of another load.
+
+## Where the time goes
+
+Each column is one run, on its own machines, after 20 s of another load. The twelve ran 2ffba343, the six 6101a840, and the 24 an earlier commit (88c64df2) that lacked the fix for steal time.
+Latencies are those of the first generator. Only the six machines' run at 60,000 was checked by `verify`, which passed with nothing unverified. That run and the twelve machines' ended with a final read, which matched.
+
+| | 6 x 8 | 6 x 8 | 12 x 8 | 24 x 8 |
+|---|---|---|---|---|
+| Offered, a second | 60,000 | 120,000 | 120,000 | 220,000 |
+| Fault | One of three zones killed at 30 s | | One node killed at 330 s | |
+| Limit: the last arrival | 60 s | 30 s | 600 s | 50 s |
+| Ended: half; 90%; all | 31; 56; 67 s | 24; 39 s; 0.05% were abandoned at 61 s | 301; 542; 606 s | 26; 46; 57 s |
+| Commits a second | All; 23,000-46,000 for 4 s after the fault | 76,000-99,000 from the sixth second | All; 100,000 in the second of the fault | All |
+| Transfer: p50; p99 | 0.16; **4.8 s** | 6.5; **23 s** | 0.10; 0.44 s | 0.11; **2.5 s** |
+| Windows with late transfers | 5 of 6 | All | **9 to 28 of 60,** by generator | 4 of 5 |
+| Chain: p50; p99 | 6.3; **23 s** | | 9.8; **20 s** | 2.5; **20 s** |
+| Commit call: p50; p99, ms | 51; 202 | 62; 197 | 41; 142 | 50; 216 |
+| Cycles of 2-6 members: p50; p99; longest, ms | 38; 160; 847 | | | |
+| Median server until the 90%: computing; kernel; disk; idle; stolen | 34; 25; 2; 22; 16% | 41; 27; 3; 19; 10% | 39; 29; 3; 22; 6% | 31; 30; 6; 25; 7% |
+| Its event loops are busy; a log sync is open | 58%; 56% | 73%; 51% | 60%; 47% | 42%; 67% |
+| Per commit: process CPU; written | 388 µs; 8.0 KB | 375 µs; 8.9 KB | 385 µs; 8.0 KB | 382 µs; 8.2 KB |
+| Attempts that ended as `LOCK_LOST` | 275 | 0 | 82, of about 130,000 open | 0 in the first generator |
+| Why the last were last | Four machines barely carry the rate; chains | CPU; then rebookings, which locks limit | Chains, and holders that sleep | Chains; a follower with 45% steal time slowed its shards for 6 s |
+
+**No rate of this table is sustained.** One run of 30 s at 130,000 a second on twelve quieter machines was, by its first generator, with round trips of 6 ms and no final read. The next four on those machines were not.
+In the ten minutes no node was avoided for its lag, where earlier runs of 30 s often had one. Its machines had at most 16% steal time on average, so that does not prove the last fix.
+
+### What stands in the way
+
+| Gap | Measurement |
+|---|---|
+| A chain of 300 has 10 s for its hops after the hold, or 33 ms each | A hop takes 2.5 round trips, a sync and about five queues: 39 ms at the median with round trips of 7 ms, and more if its generator's machine is slow |
+| A machine whose steal time jumps to 40% | Its leaders leave within 2-3 s, and its backlog drains in as many more. One percent of a window is 1.2 s of one node's arrivals. |
+| A lagging follower slows its shards until it is avoided, which takes 3-6 s | 12-15% of those windows were late. The bound on its lag is for P3. |
+| A generator's own machine | The one with round trips of 16 ms had 28 late windows, and those with 7-12 ms had 9-13. |
+| A commit takes 380 µs here, and 250 on one machine | The kernel, with the tunnel, takes 42% of the busy time. Six machines would need 280 µs for the peak. |

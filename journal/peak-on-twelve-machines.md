@@ -37,3 +37,5 @@ The median machine is a quarter idle. What remains is mostly latency.
 | Admission holds rebookings for row contention once commits are this slow | Their backlog doubled in 80 s, and grew tenfold after the kill. |
 | The balancer keeps moving leaders | About 11 a second, and 16 a second during the light initial load. What a move costs was not measured here. |
 | The kernel takes 45% of the busy time | 1.7 peer writes per commit |
+
+[latency-between-machines.md](latency-between-machines.md) continues this.
