@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -179,4 +180,43 @@ func (f *faultInjector) addLongOutages() {
 			f.damageDisk(f.drawNode())
 		},
 	)
+}
+
+// Node 2 is the only voter with a log. It hears of the commit of its promotion from learner 3, and still names node 1 as its leader.
+func TestPromotedLearnerCampaignsAfterItsLeaderLosesItsDisk(t *testing.T) {
+	c := newSettledCluster(t, 1, 1, 1)
+	c.addNode()
+	c.addNode()
+	c.networkDelay, c.getNode(3).diskDelay = 20*time.Millisecond, time.Second
+	require.NoError(t, c.getNode(1).host.ChangeReplicas(0, []model.NodeID{1, 2, 3}))
+	hasPromotion := func(id model.NodeID) bool {
+		r := c.getNode(id).host.findReplica(0)
+		return r != nil && len(r.log.state.newestMembership.Voters) == 2
+	}
+	c.waitUntil(5*time.Second, func() bool {
+		pending := c.getNode(1).getFirstReplica().log.pendingMemberships
+		c.getNode(1).diskDelay = 50 * time.Millisecond
+		return len(pending) > 0 && len(pending[0].Voters) == 2
+	})
+	c.cutLinks[link{1, 2}] = true
+	c.waitUntil(time.Second, func() bool { return hasPromotion(3) })
+	require.False(t, hasPromotion(2))
+	c.getNode(3).diskDelay = time.Millisecond
+	c.restartAfter(wipeMachine, 1)
+	clear(c.cutLinks)
+	c.waitUntil(5*time.Second, c.areAllShardsServing)
+	c.requireConvergence()
+}
+
+// Node 3 may hold a vote that node 1 has forgotten, because node 1 no longer queries it after a restart.
+func TestFormerVoterGetsNoVote(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 1)
+	c.isolateNode(3)
+	c.runFor(demotionTimeout)
+	voter := c.getNode(2).getFirstReplica()
+	last := voter.log.memory.getLastPosition()
+	request := raftpb.Message{Type: raftpb.MsgVote, From: 3, Term: last.Term + 1, LogTerm: last.Term, Index: last.Index}
+	require.False(t, voter.election.admitMessage(&request))
+	request.From = 1
+	require.True(t, voter.election.admitMessage(&request))
 }

@@ -177,3 +177,16 @@ func TestRandomChangesOfTheReplicaCount(t *testing.T) {
 		f.requireConvergence()
 	})
 }
+
+// Only memory records that the four voters have been five.
+func TestRestartBesideTwoDeadReplicasOfFiveRejoinsAfterAPowerLoss(t *testing.T) {
+	c := newFiveReplicaCluster(t, 1, 5, 1)
+	c.getNode(5).crash()
+	c.runFor(2 * time.Minute) // Checkpoints cover the demotion.
+	c.restartAfter(keepDisk, 1, 2, 3, 4)
+	c.waitUntil(3*time.Second, c.hasRecovered)
+	c.runFor(time.Second)
+	c.getNode(4).crash()
+	c.restartAfter(wipeMachine, 3)
+	c.waitUntil(3*time.Second, c.hasRecovered)
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication/rejoin"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
@@ -31,9 +32,16 @@ func (r *reconfiguration) proposeNextStep() {
 		return
 	}
 	next := r.log.membership
-	if r.planDesiredChange(&next) || planLearnerChange(&next) || r.planVoterChange(&next) || r.planDemotion(&next) {
+	if r.planDesiredChange(&next) || planLearnerChange(&next) || r.planVoterChange(&next) || r.planDemotion(&next) || r.needsSettling() {
 		r.barrierIndex = r.proposals.submitMembership(new(next))
 	}
+}
+
+// needsSettling reports whether four of five voters do not know that none of them may still count a quorum of two, as after a
+// restart of all. Until they have committed their membership once more, a restarted one would wait for a dead one.
+func (r *reconfiguration) needsSettling() bool {
+	members := &r.log.membership
+	return len(members.Voters) == rejoin.MinSkippingVoterCount && len(members.Desired) > len(members.Voters) && !r.log.isMembershipSettled()
 }
 
 func (r *reconfiguration) planDesiredChange(next *membership) (isChanged bool) {

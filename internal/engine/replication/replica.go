@@ -247,8 +247,8 @@ func (r *replica) handleReport(sender *peer, message *report) {
 	r.updateRelays(sender, message)
 	r.issuer.handleReport(sender, message)
 	r.recovery.handleReport(message)
-	if r.phase == replicaRunning && r.election.leader == 0 && r.log.isMembershipCommitUnknown() {
-		// The quorum of the applied membership may include a replica that is already destroyed.
+	if r.phase == replicaRunning && !r.election.hasLiveLeader() && r.log.isMembershipCommitUnknown() {
+		// The quorum of the applied membership may include a replica that is already destroyed, or omit this one.
 		r.driver.start()
 	}
 }
