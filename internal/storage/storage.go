@@ -7,6 +7,7 @@
 package storage
 
 import (
+	"errors"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -111,9 +112,12 @@ type Export interface {
 	Close()
 }
 
+// ErrNoSpace is wrapped by the error of an Import that would fill its disk.
+var ErrNoSpace = errors.New("the disk has no space for the copy")
+
 // Import receives the chunks of an Export in order.
 type Import interface {
-	// WriteChunk takes ownership of chunk. It passes done an error if that is malformed. Calls may
+	// WriteChunk takes ownership of chunk. It passes done an error if that is malformed, or ErrNoSpace. Calls may
 	// overlap, so that the disk has no pause between them. All must be done before Commit, but not before Abort.
 	WriteChunk(chunk []byte, done func(error))
 	// Commit atomically and durably replaces the replica's content and metadata.

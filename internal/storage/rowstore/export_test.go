@@ -192,3 +192,23 @@ func TestImportRefusesAnIncompleteOrDamagedFile(t *testing.T) {
 		require.Eventually(t, func() bool { return len(copied.listPaths()) == 0 }, storagetest.Timeout, pollInterval, name)
 	}
 }
+
+func TestImportEndsBeforeItFillsTheDisk(t *testing.T) {
+	r := openMixedRows(t)
+	for _, disk := range []struct {
+		usage    vfs.DiskUsage
+		expected error
+	}{
+		{vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 255 << 20}, storage.ErrNoSpace},
+		{vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 256 << 20}, nil},
+		{vfs.DiskUsage{TotalBytes: 80 << 20, AvailBytes: 9 << 20}, storage.ErrNoSpace},
+		{vfs.DiskUsage{TotalBytes: 80 << 20, AvailBytes: 10 << 20}, nil},
+	} {
+		chunks, err := r.readChunks()
+		require.NoError(t, err)
+		target := r.replica.OpenImport().(*importer)
+		target.getDiskUsage = func(string) (vfs.DiskUsage, error) { return disk.usage, nil }
+		require.ErrorIs(t, r.writeChunks(target, chunks), disk.expected)
+		target.Abort()
+	}
+}

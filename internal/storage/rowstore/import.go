@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
 	"github.com/edgechase/edgechase/internal/storage/valuefile"
@@ -14,6 +16,9 @@ import (
 
 // maxImportFileBytes keeps later compactions of imported data small.
 const maxImportFileBytes = 32 << 20
+
+// An import leaves maxImportReserveBytes free, or 1/importReserveDivisor of a smaller disk.
+const maxImportReserveBytes, importReserveDivisor = 256 << 20, 8
 
 var errImportAborted = errors.New("import was aborted")
 
@@ -24,6 +29,8 @@ type importer struct {
 	hasEnded bool
 	// lastWrite is done when the last call of WriteChunk is.
 	lastWrite *sync.WaitGroup
+	// getDiskUsage is that of vfs.Default, except in tests.
+	getDiskUsage func(directory string) (vfs.DiskUsage, error)
 
 	mutex   sync.Mutex
 	decoder chunk.Decoder
@@ -44,7 +51,7 @@ type importer struct {
 func (r *replica) OpenImport() storage.Import {
 	opened := &importer{
 		replica: r, appender: valueAppender{store: r.store, shard: r.shard, category: importCategory},
-		lastWrite: new(sync.WaitGroup), copies: map[uint64]valuefile.Info{},
+		lastWrite: new(sync.WaitGroup), copies: map[uint64]valuefile.Info{}, getDiskUsage: vfs.Default.GetDiskUsage,
 	}
 	r.store.resources.Store(opened, nil)
 	return opened
@@ -81,11 +88,23 @@ func (i *importer) WriteChunk(data []byte, done func(error)) {
 		i.mutex.Lock()
 		defer i.mutex.Unlock()
 		if i.inputError == nil {
+			i.inputError = i.checkFreeSpace()
+		}
+		if i.inputError == nil {
 			err = i.stageChunk(data)
 		}
 		inputError = i.inputError
 		return err
 	}, func() { done(inputError) })
+}
+
+// checkFreeSpace ends an import before the disk is full. Its write would then wait for the space that only its own files can free, and so would all other replicas.
+func (i *importer) checkFreeSpace() error {
+	usage, err := i.getDiskUsage(i.replica.store.options.Directory)
+	if reserveBytes := min(maxImportReserveBytes, usage.TotalBytes/importReserveDivisor); err == nil && usage.AvailBytes < reserveBytes {
+		return fmt.Errorf("%w: %d bytes are free, and %d must remain", storage.ErrNoSpace, usage.AvailBytes, reserveBytes)
+	}
+	return nil
 }
 
 // stageChunk returns I/O errors, and stores those of its input in i.inputError.

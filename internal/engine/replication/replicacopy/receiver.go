@@ -2,6 +2,7 @@ package replicacopy
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -15,6 +16,8 @@ const (
 	replyTicks = 4
 	// maxEarlyPieceCount bounds the pieces that wait for an earlier one. Their sender repeats any others.
 	maxEarlyPieceCount = maxBufferedBytes / 2 / maxPieceBytes
+	// After a copy that did not fit, offers are refused for minBackoffTicks plus backoffFactor times its duration.
+	minBackoffTicks, backoffFactor = 100, 4
 )
 
 // Target is the replica into which a Receiver installs.
@@ -50,6 +53,8 @@ type Receiver struct {
 	target    Target
 	// current is counted in scheduler.incomingCount unless it is nil.
 	current *incoming
+	// backoffTicks remain until an offer is accepted again.
+	backoffTicks int
 }
 
 // incoming is the receiving end of an outgoing.
@@ -108,10 +113,10 @@ func (r *Receiver) HandlePiece(node model.NodeID, piece *Piece) {
 	}
 }
 
-// openImport replaces any current transfer by opened, unless the Scheduler is at its limit.
+// openImport replaces any current transfer by opened, unless the Scheduler is at its limit or the last copy did not fit.
 func (r *Receiver) openImport(opened *incoming) {
 	r.Abort()
-	if r.scheduler.incomingCount < maxIncomingCount {
+	if r.scheduler.incomingCount < maxIncomingCount && r.backoffTicks == 0 {
 		r.scheduler.incomingCount++
 		r.current, opened.rows, opened.earlyPieces = opened, r.rows.OpenImport(), map[uint64]*Piece{}
 	}
@@ -155,6 +160,11 @@ func (r *Receiver) writeChunk(transfer *incoming) {
 		transfer.unwrittenBytes, transfer.writeCount = transfer.unwrittenBytes-byteCount, transfer.writeCount-1
 		switch isComplete := transfer.hasLastChunk && transfer.writeCount == 0; {
 		case r.current != transfer:
+		case errors.Is(err, storage.ErrNoSpace):
+			r.scheduler.Context.Logger.Error("snapshot is discarded; free disk space, or drain this node",
+				"shard", r.shard, "received_bytes", transfer.receivedBytes, "error", err)
+			r.backoffTicks = minBackoffTicks + backoffFactor*transfer.tickCount
+			r.refuse(transfer)
 		case err != nil:
 			r.scheduler.Context.Logger.Error("malformed snapshot", "shard", r.shard, "sender", transfer.Sender, "error", err)
 			r.refuse(transfer)
@@ -197,6 +207,7 @@ func (r *Receiver) install(transfer *incoming) {
 
 // RunTick must run once per heartbeat interval.
 func (r *Receiver) RunTick() {
+	r.backoffTicks = max(r.backoffTicks-1, 0)
 	transfer := r.current
 	if transfer == nil {
 		return

@@ -32,6 +32,7 @@ type testLink struct {
 	lossRate, duplicationRate float64
 	jitter, writeDuration     time.Duration
 	cookie                    uint64
+	writeError                error
 
 	metadata, installedMetadata []byte
 	chunks, writtenChunks       [][]byte
@@ -127,7 +128,7 @@ func (l *testLink) WriteChunk(chunk []byte, done func(error)) {
 	l.maxUnwrittenBytes, l.diskIdleTime = max(l.maxUnwrittenBytes, l.unwrittenBytes), max(l.diskIdleTime, l.context.Now())+l.writeDuration
 	l.context.Schedule(l.diskIdleTime-l.context.Now(), func() {
 		l.unwrittenBytes -= len(chunk)
-		done(nil)
+		done(l.writeError)
 	})
 }
 
@@ -178,4 +179,20 @@ func TestCopyIsNotInstalledIfItsCookieIsRevokedDuringTheWrites(t *testing.T) {
 	l.runUntil(time.Second, l.hasEnded)
 	require.Nil(t, l.installedMetadata)
 	require.Equal(t, []bool{false}, l.results)
+}
+
+func TestCopyThatDoesNotFitIsRepeatedOnlyAfterABackoff(t *testing.T) {
+	l := newTestLink(t, 1, 5)
+	l.writeError = storage.ErrNoSpace
+	l.runUntil(time.Second, l.hasEnded)
+	l.runUntil(2*time.Second, func() bool { return l.context.Now() > time.Second })
+	l.writeError = nil
+	for id := uint64(8); l.installedMetadata == nil; id++ {
+		l.results, l.readCount = nil, 0
+		l.sender.Enqueue(receiverNode, id)
+		l.runUntil(time.Second, l.hasEnded)
+		require.Equal(t, l.installedMetadata != nil, l.readCount > 0, "a refused offer opens no export")
+		require.Less(t, l.context.Now(), (minBackoffTicks+10)*tickInterval)
+	}
+	require.Greater(t, l.context.Now(), minBackoffTicks*tickInterval)
 }
