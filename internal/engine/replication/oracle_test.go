@@ -196,7 +196,7 @@ func (n *testNode) checkLeases() {
 	}
 }
 
-// checkAdmissions requires that a voter of three which joins without the report of some witness has the log and the term of its
+// checkAdmissions requires that a voter which joins without a report that it may not skip has the log and the term of its
 // last incarnation that joined. A violation loses a commit only after further faults, which random runs rarely add.
 func (n *testNode) checkAdmissions() {
 	for _, r := range n.host.replicas.open {
@@ -207,8 +207,7 @@ func (n *testNode) checkAdmissions() {
 		}
 		n.admittedReplicas[shard] = r
 		survey := r.recovery.buildSurvey()
-		hasLargeGroup := len(survey.Voters) > 3 && len(survey.AwaitedNodes) <= 1+len(survey.PendingVoters)
-		if len(survey.AwaitedNodes) > 0 && !survey.IsOnlyLearner() && !hasLargeGroup {
+		if len(survey.AwaitedNodes) > 0 && !survey.IsOnlyLearner() && !isSkipSafe(survey) {
 			isCurrent := previous != nil && previous.log.memory.getLastPosition() == r.log.memory.getLastPosition() && previous.log.getTerm() <= r.log.getTerm()
 			n.machines[shard].checkInvariant(isCurrent, "a voter with an old disk joined without all reports")
 		}

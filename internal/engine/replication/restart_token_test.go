@@ -217,3 +217,26 @@ func TestGroupOfFourIssuesNoToken(t *testing.T) {
 	c.getNode(2).issueTokens()
 	require.Zero(t, c.sumStats().RestartTokensIssued)
 }
+
+// Among four voters, an incarnation of node 2 can have joined without a query to the holder.
+func TestHolderThatMayHaveBeenSkippedReturnsNoToken(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 1)
+	c.addNode()
+	c.isolateNode(4)
+	require.NoError(t, c.getNode(1).host.ChangeReplicas(0, []model.NodeID{1, 2, 3, 4}))
+	c.runFor(time.Second)
+	node, holder := c.getNode(2), c.getNode(3).getFirstReplica()
+	node.stopWithHolder(3)
+	c.networkDelay = 20 * time.Millisecond
+	clear(c.cutLinks)
+	c.waitUntil(5*time.Second, func() bool { return len(holder.log.pendingMemberships) > 0 })
+	c.isolateNode(3) // It never learns of the commit of the promotion.
+	c.isolateNode(2)
+	c.connectNodes(2, 3)
+	node.start()
+	c.runFor(time.Second)
+	require.NotNil(t, holder.peers.get(2).heldToken.token)
+	require.Equal(t, replicaQuerying, node.getFirstReplica().phase)
+	clear(c.cutLinks)
+	c.requireConvergence()
+}

@@ -42,10 +42,12 @@ func TestSnapshotFillsTheLinkWithoutALongQueue(t *testing.T) {
 		bytesPerSecond time.Duration
 		delay          time.Duration
 		minUtilization float64
+		maxDelay       time.Duration
 	}{
-		{4 << 20, time.Millisecond, 0.85},
-		{125 << 20, 1500 * time.Microsecond, 0.85},
-		{25 << 20, 10 * time.Millisecond, 0.6}, // Each drain of the window takes several round trips.
+		{4 << 20, time.Millisecond, 0.85, 50 * time.Millisecond},
+		{125 << 20, 1500 * time.Microsecond, 0.85, 50 * time.Millisecond},
+		// Each drain of the window takes several round trips, and a growing window overshoots for two.
+		{25 << 20, 10 * time.Millisecond, 0.7, 80 * time.Millisecond},
 	} {
 		t.Run(fmt.Sprint(int(link.bytesPerSecond>>20), " MiB/s"), func(t *testing.T) {
 			byteDelay := time.Second / link.bytesPerSecond
@@ -55,7 +57,7 @@ func TestSnapshotFillsTheLinkWithoutALongQueue(t *testing.T) {
 			var busyTime time.Duration
 			for _, frame := range frames {
 				busyTime += time.Duration(frame.byteCount) * byteDelay
-				require.Less(t, frame.delay, 50*time.Millisecond+4*link.delay) // A growing window overshoots for two round trips.
+				require.Less(t, frame.delay, link.maxDelay)
 			}
 			first, last := frames[0], frames[len(frames)-1]
 			require.Greater(t, busyTime.Seconds()/(last.sendTime+last.delay-first.sendTime-first.delay).Seconds(), link.minUtilization)
