@@ -88,6 +88,18 @@ func TestRestartedWitnessStillRelays(t *testing.T) {
 	})
 }
 
+// The query with which node 2 answers the restart of node 3 is lost, so only its report names the skipped leader.
+func TestRestartedWitnessTakesOverRelaysFromAReport(t *testing.T) {
+	runRestartBesideCutOffLeader(t, func(c *testCluster) {
+		c.runFor(10 * time.Millisecond)
+		c.cutLinks[link{2, 3}] = true
+		c.restartAfter(keepDisk, 3)
+		c.runFor(5 * time.Millisecond)
+		delete(c.cutLinks, link{2, 3})
+		c.connectNodes(1, 3)
+	})
+}
+
 func runRestartBesideCutOffLeader(t *testing.T, connectNode3 func(*testCluster)) {
 	c := newFiveReplicaCluster(t, 1, 5, 1)
 	c.isLoadStopped = true
