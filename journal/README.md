@@ -255,6 +255,7 @@ Add each new entry under its subject. A test in `internal/harness/manualtest` fa
 ## Replication and membership
 
 - [Five replicas](five-replicas.md)
+- [A second check of demotions, five replicas and file copies](membership-check.md)
 - [Demotion of a silent voter](demotion.md)
 - [Recovery from an empty or rolled-back disk](replica-recovery.md)
 - [A clean restart beside a dead node](restart-tokens.md)

@@ -13,7 +13,7 @@
 | A backup omits no row | Three node deaths; damage on four replicas of five |
 
 Each transfer wrote two accounts and a row of its own. After each fault, every acknowledged transfer had to exist, no failed one, and each balance had to be the sum of those that exist. `verify` ran afterwards.
-No run lost a commit or gave a wrong row.
+No run lost a commit or gave a wrong row. Three runs of `chaos --overlap` added one-way and partial partitions, and copies on capped disks: 78 faults and 94 demotions passed `verify`.
 
 ## Bugs
 
@@ -37,7 +37,7 @@ The earlier random tests did not find `no-relay`, for two reasons. Their faults 
 |---|---|
 | `TestCrashBesideADeadReplicaLeavesTheShardServing` | Stricter. Its old case remains as an expected failure. |
 | `TestRebuildWaitsUntilItIsPossible`, `TestStoppedReplicaReleasesALogThatEndsBeforeItsCheckpoint` | As strict: an exact count, and the same case without demotions |
-| `TestHolderThatMayHaveBeenRemovedReturnsNoToken` | It fails without its rule. But nothing tested a holder that may be skipped, or the refusal of a former voter; both now have a test. |
-| `checkAdmissions` | It exempted a group of four or more whatever its witnesses' state, and refused a legal skip of a pending voter. It now counts the recovered witnesses of each quorum. |
+| `TestHolderThatMayHaveBeenRemovedReturnsNoToken` | It fails without its rule. But no test failed without three others: for a holder that may be skipped, against a former voter, and for taking over relays from a report. Each now has one. |
+| `checkAdmissions` | It exempted a group of four or more whatever its witnesses' state, and refused a legal skip of a pending voter. It now counts the recovered witnesses of each quorum. It also forgot the source of a recovery, whose next restart with a token it then refused. |
 | `TestSnapshotFillsTheLinkWithoutALongQueue` | The short links have their bound of 50 ms again. The link of 20 ms, which the replaced test lacked, reaches 74% and 72 ms; its limits are now 70% and 80 ms. |
 | `TestRetainedLogEndsWithAnInterruptedCopy` | Its assertion is a plain one in `TestRandomRetainedLogFaults`. |

@@ -202,12 +202,13 @@ func (n *testNode) checkAdmissions() {
 	for _, r := range n.host.replicas.open {
 		shard := r.log.state.shard
 		previous := n.admittedReplicas[shard]
-		if r == previous || r.phase == replicaQuerying || r.log.state.generationSync != 0 {
+		if r == previous || r.phase == replicaQuerying {
 			continue
 		}
 		n.admittedReplicas[shard] = r
 		survey := r.recovery.buildSurvey()
-		if len(survey.AwaitedNodes) > 0 && !survey.IsOnlyLearner() && !isSkipSafe(survey) {
+		isSource := r.log.state.generationSync != 0 // of a recovery, which needs no report
+		if len(survey.AwaitedNodes) > 0 && !isSource && !survey.IsOnlyLearner() && !isSkipSafe(survey) {
 			isCurrent := previous != nil && previous.log.memory.getLastPosition() == r.log.memory.getLastPosition() && previous.log.getTerm() <= r.log.getTerm()
 			n.machines[shard].checkInvariant(isCurrent, "a voter with an old disk joined without all reports")
 		}
