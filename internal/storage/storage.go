@@ -8,6 +8,7 @@ package storage
 
 import (
 	"errors"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
