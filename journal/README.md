@@ -157,6 +157,7 @@ Add each new entry under its subject. A test in `internal/harness/manualtest` fa
 ## Snapshot reads, backups and restores
 
 - [How a snapshot is ordered](snapshot-ordering.md)
+- [A change feed, and restore to a point in time](change-feed.md)
 - [Snapshots whose BeginSnapshot was canceled](abandoned-snapshots.md)
 - [The first burst of large snapshot reads timed out on a busy cluster](first-burst-of-snapshot-reads.md)
 - [Closed snapshots kept their slots after leader changes](leaked-snapshot-views.md)
