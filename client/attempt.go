@@ -44,6 +44,8 @@ type attempt struct {
 	awaited   pb.Operation
 	callCount uint32
 	keyCount  int
+	// hasMoreRows is Reply.has_more of the last grant.
+	hasMoreRows bool
 	// isCallInactive is failover.PendingCall.IsInactive. isResolving is set during the lookup of a lost commit.
 	isCallInactive, isResolving bool
 	// encodedCall is the awaited call, without the fields that depend on its stream. primaryKey is "" unless that call commits writes.

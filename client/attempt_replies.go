@@ -57,13 +57,13 @@ func (a *attempt) handleLockReply(reply *pb.Reply) {
 	switch {
 	case reply == nil || reply.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED || a.cancelErr != nil:
 		a.end(nil, a.convertFailure(reply))
-	case len(reply.Rows) != a.keyCount:
+	case len(reply.Rows) != a.keyCount && a.awaited != pb.Operation_OPERATION_SCAN && a.awaited != pb.Operation_OPERATION_SCAN_FOR_UPDATE:
 		a.abandon(fmt.Errorf("%w: reply has %d rows for %d keys", ErrUnavailable, len(reply.Rows), a.keyCount))
 	default:
 		a.resume.AddGrant(reply.ResumeState)
 		a.startIdlePeriod()
 		a.cancelOnPreviousNodes()
-		a.lockPoint, a.isProvisional = reply.LockPoint, a.isProvisional || reply.Provisional
+		a.lockPoint, a.isProvisional, a.hasMoreRows = reply.LockPoint, a.isProvisional || reply.Provisional, reply.HasMore
 		if len(reply.ContendedKey) > 0 {
 			a.contendedKey = append(a.contendedKey[:0], reply.ContendedKey...)
 			a.recordContention(reply)

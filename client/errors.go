@@ -97,10 +97,15 @@ type CycleMember struct {
 	Key      string
 	// Exclusive is false for a wait in the shared or the increment mode.
 	Exclusive bool
+	// IsPrefix means that Key is the prefix of a scan.
+	IsPrefix bool
 }
 
 // String describes the member and its wait, with the label and key quoted.
 func (m CycleMember) String() string {
+	if m.IsPrefix {
+		return fmt.Sprintf("%s %q waits for the prefix %q on shard %d", m.TxnID, m.Label, m.Key, m.Shard)
+	}
 	return fmt.Sprintf("%s %q waits for %q on shard %d", m.TxnID, m.Label, m.Key, m.Shard)
 }
 
@@ -134,6 +139,7 @@ func (e *DeadlockError) Unwrap() error { return ErrDeadlock }
 
 // LockConflictError names the row that a call did not get. It matches ErrLockTimeout or ErrLockNotAvailable.
 type LockConflictError struct {
+	// Key is the prefix if the call was a scan, or waited for one.
 	Key string
 	// HolderTxnID is a transaction that held the row or, if no open one did, was ahead in its queue.
 	// It is the argument for "edgechase txn show", and empty if the row's shard did not answer, or the call was not admitted.
@@ -172,7 +178,7 @@ func makeReplyError(reply *pb.Reply) error {
 		for _, member := range reply.Deadlock.GetMembers() {
 			err.Cycle = append(err.Cycle, CycleMember{
 				TxnID: member.TxnId, Label: member.Label, Priority: uint8(member.Priority),
-				Shard: member.Shard, Key: string(member.Key), Exclusive: member.Exclusive,
+				Shard: member.Shard, Key: string(member.Key), Exclusive: member.Exclusive, IsPrefix: member.IsPrefix,
 			})
 		}
 		return err

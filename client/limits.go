@@ -11,6 +11,8 @@ const (
 	MaxKeyBytes = 1 << 10
 	// MaxValueBytes is the largest value size.
 	MaxValueBytes = 1 << 20
+	// MaxScanPrefixBytes is the largest size of the prefix of Txn.Scan.
+	MaxScanPrefixBytes = 256
 	// MaxLabelBytes is the largest size of TxnOptions.Label.
 	MaxLabelBytes = 256
 	// MaxClassBytes is the largest size of TxnOptions.Class.

@@ -25,6 +25,8 @@ type Txn struct {
 	// exclusiveKeys are read in exclusive mode, because an earlier attempt upgraded them.
 	// Of the transactions that upgrade one row together, all but one are victims.
 	exclusiveKeys map[string]bool
+	// sharedPrefixes have been scanned in shared mode.
+	sharedPrefixes []string
 
 	held              rowSet
 	lockCount         int
@@ -177,23 +179,34 @@ func (t *Txn) holdRow(ctx context.Context, key string, mode LockMode, options []
 
 // acquireLocks makes one lock call for distinct, valid keys, and adds their rows to t.held.
 func (t *Txn) acquireLocks(ctx context.Context, keys []string, mode LockMode, options []LockOption) error {
-	if err := cmp.Or(t.attempt.options.validate(), checkLimit("transaction lock count", t.lockCount+len(keys), MaxTxnLocks)); err != nil {
-		return err
-	}
 	if mode == Exclusive {
 		t.held.markUpgrades(keys)
+		for _, key := range keys {
+			t.markPrefixUpgrades(key)
+		}
 	}
-	t.attempt.options.setDefaultClass()
-	rows, err := t.runCall(ctx, func() { t.attempt.startLock(newLockRequest(keys, mode), keys[0], mergeLockOptions(options)) })
+	rows, err := t.runLockCall(ctx, len(keys), keys[0], options, func() *request { return newLockRequest(keys, mode) })
 	if err != nil {
 		return err
 	}
 	for index, key := range keys {
 		t.held.addGrant(key, mode, rows[index])
 	}
-	t.lockCount += len(keys)
-	t.releaseWhenRunEnds()
 	return nil
+}
+
+// runLockCall sends the result of makeRequest, which asks for lockCount locks.
+func (t *Txn) runLockCall(ctx context.Context, lockCount int, routingKey string, options []LockOption, makeRequest func() *request) ([]Row, error) {
+	if err := cmp.Or(t.attempt.options.validate(), checkLimit("transaction lock count", t.lockCount+lockCount, MaxTxnLocks)); err != nil {
+		return nil, err
+	}
+	t.attempt.options.setDefaultClass()
+	rows, err := t.runCall(ctx, func() { t.attempt.startLock(makeRequest(), routingKey, mergeLockOptions(options)) })
+	if err == nil {
+		t.lockCount += lockCount
+		t.releaseWhenRunEnds()
+	}
+	return rows, err
 }
 
 // checkOpen returns nil if the transaction may continue. If a context has ended, it

@@ -78,6 +78,7 @@ func (t *Txn) CommitSteps(ctx context.Context, steps []Step, options ...LockOpti
 	for index := range steps {
 		if steps[index].getLockMode() == Exclusive {
 			t.held.markUpgrades([]string{steps[index].Key})
+			t.markPrefixUpgrades(steps[index].Key)
 		}
 	}
 	t.attempt.options.setDefaultClass()

@@ -27,7 +27,9 @@ type txnInbox struct {
 
 // callResult is the result of the last call. The rows of a grant point into its reply.
 type callResult struct {
-	rows    []Row
+	rows []Row
+	// keys is parallel to the rows of a scan.
+	keys    [][]byte
 	err     error
 	isReady bool
 	inline  [inlineRowCount]Row
@@ -77,6 +79,12 @@ func (t *Txn) handleResult(rows []*pb.Row, err error) {
 	result, hasEnded := &t.result, t.attempt.err != nil
 	if result.rows, result.err, result.isReady = result.inline[:0], err, true; hasEnded { // The caller gets these rows.
 		result.rows = slices.Grow([]Row(nil), len(rows))
+	}
+	if result.keys = result.keys[:0]; len(rows) > 0 && len(rows[0].Key) > 0 {
+		result.rows, result.keys = slices.Grow(result.rows, len(rows)), slices.Grow(result.keys, len(rows))
+		for _, row := range rows {
+			result.keys = append(result.keys, row.Key)
+		}
 	}
 	for _, row := range rows {
 		converted := Row{Value: row.Value, Exists: row.Exists}

@@ -12,6 +12,8 @@ type RowView interface {
 	// ReadRanges passes done the rows of ranges, in the order of the ranges and then of their keys.
 	// It retains ranges until then. The callee owns the page.
 	ReadRanges(ranges []KeyRange, limit PageLimit, done func(RowPage, error))
+	// ReadDescending is ReadRanges for one range, from its greatest key. It ignores MaxPageBytes, and sets no NextKey.
+	ReadDescending(keys KeyRange, limit PageLimit, done func(RowPage, error))
 	// OpenUnorderedScan starts a scan of keys. It counts as a read, and may outlast Close.
 	OpenUnorderedScan(keys KeyRange) UnorderedScan
 	// Write changes a row of this view only. It must precede the first read.

@@ -71,6 +71,25 @@ func (c *replicaChecker) checkView(view openView) {
 	})
 }
 
+func (c *replicaChecker) checkDescendingPage(view openView) {
+	keys := storage.KeyRange{Start: []byte(max(c.generateKey(3), "\x00")), End: []byte(c.generateKey(3))}
+	limit := storage.PageLimit{RowCount: 1 + c.random.IntN(50), ByteCount: 1 + c.random.IntN(32<<10)}
+	var expected storage.RowPage
+	for _, key := range slices.Backward(slices.Sorted(maps.Keys(view.rows))) {
+		if keys.Contains([]byte(key)) {
+			expected.AddRow([]byte(key), []byte(view.rows[key]), limit)
+		}
+	}
+	c.pendingCount++
+	view.ReadDescending(keys, limit, func(page storage.RowPage, err error) {
+		require.NoError(c.t, err)
+		c.pendingCount--
+		require.Equal(c.t, expected.RowCount, page.RowCount)
+		require.True(c.t, slices.Equal(expected.Rows, page.Rows), "the page is %.200q, expected %.200q", page.Rows, expected.Rows)
+		require.Equal(c.t, expected.HasMore, page.HasMore)
+	})
+}
+
 func TestRowViewIgnoresLaterWritesAndCheckpoints(t *testing.T) {
 	runOnAllDisks(t, func(t *testing.T, disk testDisk, loop *storagetest.Loop) {
 		c := &replicaChecker{t: t, loop: loop, random: rand.New(rand.NewPCG(5, 5)), current: replicaModel{}.clone()}
@@ -79,6 +98,7 @@ func TestRowViewIgnoresLaterWritesAndCheckpoints(t *testing.T) {
 			view := c.openView()
 			for operation := range 600 {
 				if c.applyRandomOperation(); operation%20 == 19 {
+					c.checkDescendingPage(view)
 					c.checkView(view)
 				}
 			}

@@ -111,6 +111,11 @@ const (
 	// no reply of its own. If the commit has not begun, the pending call gets a reply without an outcome. Then treat
 	// it like a lock call of a failed node, and send nothing but OPERATION_CANCEL for its handle.
 	Operation_OPERATION_SUSPEND Operation = 12
+	// Lock the prefix in keys, and read a page of its rows; see Call.scan. Until the transaction ends, no other writes under the prefix.
+	// The prefix starts with a whole {tag}, and has at most 256 bytes. Like all lock calls, it does not see writes that the client buffers.
+	Operation_OPERATION_SCAN Operation = 13
+	// OPERATION_SCAN that also excludes other scans of the same prefix. Use it before a write under the prefix.
+	Operation_OPERATION_SCAN_FOR_UPDATE Operation = 14
 )
 
 // Enum value maps for Operation.
@@ -126,18 +131,22 @@ var (
 		10: "OPERATION_LOCK_IN_ORDER",
 		11: "OPERATION_COMMIT_STEPS",
 		12: "OPERATION_SUSPEND",
+		13: "OPERATION_SCAN",
+		14: "OPERATION_SCAN_FOR_UPDATE",
 	}
 	Operation_value = map[string]int32{
-		"OPERATION_UNSPECIFIED":    0,
-		"OPERATION_LOCK_SHARED":    1,
-		"OPERATION_LOCK_EXCLUSIVE": 2,
-		"OPERATION_COMMIT":         3,
-		"OPERATION_ROLLBACK":       4,
-		"OPERATION_CANCEL":         5,
-		"OPERATION_RESUME":         6,
-		"OPERATION_LOCK_IN_ORDER":  10,
-		"OPERATION_COMMIT_STEPS":   11,
-		"OPERATION_SUSPEND":        12,
+		"OPERATION_UNSPECIFIED":     0,
+		"OPERATION_LOCK_SHARED":     1,
+		"OPERATION_LOCK_EXCLUSIVE":  2,
+		"OPERATION_COMMIT":          3,
+		"OPERATION_ROLLBACK":        4,
+		"OPERATION_CANCEL":          5,
+		"OPERATION_RESUME":          6,
+		"OPERATION_LOCK_IN_ORDER":   10,
+		"OPERATION_COMMIT_STEPS":    11,
+		"OPERATION_SUSPEND":         12,
+		"OPERATION_SCAN":            13,
+		"OPERATION_SCAN_FOR_UPDATE": 14,
 	}
 )
 
@@ -1333,7 +1342,9 @@ type Call struct {
 	// classes that meet it, so use a few fixed names. By default, the transactions of a stream are one class.
 	Class string `protobuf:"bytes,30,opt,name=class,proto3" json:"class,omitempty"`
 	// With begin: the client limits its unanswered first calls, and asks for Reply.admission and SessionResponse.wait_notices.
-	UsesCredit    bool `protobuf:"varint,31,opt,name=uses_credit,json=usesCredit,proto3" json:"uses_credit,omitempty"`
+	UsesCredit bool `protobuf:"varint,31,opt,name=uses_credit,json=usesCredit,proto3" json:"uses_credit,omitempty"`
+	// For the scan operations. By default, the page has the first rows of the prefix.
+	Scan          *ScanRange `protobuf:"bytes,41,opt,name=scan,proto3" json:"scan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1529,6 +1540,85 @@ func (x *Call) GetUsesCredit() bool {
 	return false
 }
 
+func (x *Call) GetScan() *ScanRange {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
+// ScanRange selects a page. It does not narrow the lock, which covers the whole prefix.
+type ScanRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The least key, inclusive, and the greatest, exclusive, in either direction. Each is empty, or begins with the prefix.
+	Start []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// A page also ends at 10,000 rows, or with the row that reaches 1 MiB. 0 sets no further limit.
+	MaxRows uint32 `protobuf:"varint,3,opt,name=max_rows,json=maxRows,proto3" json:"max_rows,omitempty"`
+	// Begin at the greatest key.
+	Descending    bool `protobuf:"varint,4,opt,name=descending,proto3" json:"descending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanRange) Reset() {
+	*x = ScanRange{}
+	mi := &file_edgechase_v1_store_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanRange) ProtoMessage() {}
+
+func (x *ScanRange) ProtoReflect() protoreflect.Message {
+	mi := &file_edgechase_v1_store_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanRange.ProtoReflect.Descriptor instead.
+func (*ScanRange) Descriptor() ([]byte, []int) {
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ScanRange) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ScanRange) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ScanRange) GetMaxRows() uint32 {
+	if x != nil {
+		return x.MaxRows
+	}
+	return 0
+}
+
+func (x *ScanRange) GetDescending() bool {
+	if x != nil {
+		return x.Descending
+	}
+	return false
+}
+
 // Step is one action on one row. It sees Call.writes and the earlier steps.
 // A row is locked at its first step, in the strongest mode that any step needs.
 type Step struct {
@@ -1545,7 +1635,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[14]
+	mi := &file_edgechase_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1647,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[14]
+	mi := &file_edgechase_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1660,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Step) GetKind() StepKind {
@@ -1630,7 +1720,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[15]
+	mi := &file_edgechase_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1732,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[15]
+	mi := &file_edgechase_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1745,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Resume) GetTxnId() string {
@@ -1692,7 +1782,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[16]
+	mi := &file_edgechase_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1794,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[16]
+	mi := &file_edgechase_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1807,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Write) GetKey() []byte {
@@ -1752,7 +1842,7 @@ type Reply struct {
 	// The values of Call.keys, in the same order. For OPERATION_COMMIT_STEPS, each step's row after that step,
 	// without the value for a PUT, an INCREMENT, or a successful EXPECT or EXPECT_EXISTS.
 	// With OUTCOME_CONDITION_FAILED, the last is the failed step's.
-	// A repeated call that its previous node had committed has none.
+	// A repeated call that its previous node had committed has none. For a scan, the existing rows of the page.
 	Rows []*Row `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
 	// Explains an error outcome to a person. It may be empty.
 	Detail string `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -1777,14 +1867,16 @@ type Reply struct {
 	// It is OUTCOME_ROLLED_BACK after a rollback for which no shard has excluded a later resume.
 	PresumedOutcome Outcome `protobuf:"varint,31,opt,name=presumed_outcome,json=presumedOutcome,proto3,enum=edgechase.v1.Outcome" json:"presumed_outcome,omitempty"`
 	// Set in the reply to a first call with Call.uses_credit, unless WAIT_CAUSE_ROW has preceded it.
-	Admission     *AdmissionReport `protobuf:"bytes,32,opt,name=admission,proto3" json:"admission,omitempty"`
+	Admission *AdmissionReport `protobuf:"bytes,32,opt,name=admission,proto3" json:"admission,omitempty"`
+	// The range of a scan has further rows. Continue with the last key and a zero byte as start or, if descending, with that key as end.
+	HasMore       bool `protobuf:"varint,33,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[17]
+	mi := &file_edgechase_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1888,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[17]
+	mi := &file_edgechase_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1901,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Reply) GetHandle() uint64 {
@@ -1917,21 +2009,30 @@ func (x *Reply) GetAdmission() *AdmissionReport {
 	return nil
 }
 
+func (x *Reply) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
 // LockConflict describes the row that a lock call did not get.
 type LockConflict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// A transaction that held the row or, if no open one did, was ahead in its queue.
 	// Empty if the call ended without an answer from the row's shard.
-	HolderTxnId   string `protobuf:"bytes,2,opt,name=holder_txn_id,json=holderTxnId,proto3" json:"holder_txn_id,omitempty"`
-	HolderLabel   string `protobuf:"bytes,3,opt,name=holder_label,json=holderLabel,proto3" json:"holder_label,omitempty"`
+	HolderTxnId string `protobuf:"bytes,2,opt,name=holder_txn_id,json=holderTxnId,proto3" json:"holder_txn_id,omitempty"`
+	HolderLabel string `protobuf:"bytes,3,opt,name=holder_label,json=holderLabel,proto3" json:"holder_label,omitempty"`
+	// key is the prefix of a scan.
+	IsPrefix      bool `protobuf:"varint,4,opt,name=is_prefix,json=isPrefix,proto3" json:"is_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockConflict) Reset() {
 	*x = LockConflict{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[18]
+	mi := &file_edgechase_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2044,7 @@ func (x *LockConflict) String() string {
 func (*LockConflict) ProtoMessage() {}
 
 func (x *LockConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[18]
+	mi := &file_edgechase_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2057,7 @@ func (x *LockConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockConflict.ProtoReflect.Descriptor instead.
 func (*LockConflict) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LockConflict) GetKey() []byte {
@@ -1980,18 +2081,27 @@ func (x *LockConflict) GetHolderLabel() string {
 	return ""
 }
 
+func (x *LockConflict) GetIsPrefix() bool {
+	if x != nil {
+		return x.IsPrefix
+	}
+	return false
+}
+
 // Row is the value of a key, or its absence.
 type Row struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Value         []byte                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
-	Exists        bool                   `protobuf:"varint,2,opt,name=exists,proto3" json:"exists,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Value  []byte                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	Exists bool                   `protobuf:"varint,2,opt,name=exists,proto3" json:"exists,omitempty"`
+	// Set only in the reply to a scan.
+	Key           []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[19]
+	mi := &file_edgechase_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2113,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[19]
+	mi := &file_edgechase_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2126,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Row) GetValue() []byte {
@@ -2031,6 +2141,13 @@ func (x *Row) GetExists() bool {
 		return x.Exists
 	}
 	return false
+}
+
+func (x *Row) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
 }
 
 // Deadlock describes the cycle for which a transaction was aborted.
@@ -2048,7 +2165,7 @@ type Deadlock struct {
 
 func (x *Deadlock) Reset() {
 	*x = Deadlock{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[20]
+	mi := &file_edgechase_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2177,7 @@ func (x *Deadlock) String() string {
 func (*Deadlock) ProtoMessage() {}
 
 func (x *Deadlock) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[20]
+	mi := &file_edgechase_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2190,7 @@ func (x *Deadlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deadlock.ProtoReflect.Descriptor instead.
 func (*Deadlock) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Deadlock) GetCertificateId() string {
@@ -2099,20 +2216,22 @@ func (x *Deadlock) GetOmittedMemberCount() uint32 {
 
 // CycleMember is one transaction of a cycle, and the row that it waited for.
 type CycleMember struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TxnId         string                 `protobuf:"bytes,1,opt,name=txn_id,json=txnId,proto3" json:"txn_id,omitempty"`
-	Label         string                 `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
-	Priority      uint32                 `protobuf:"varint,3,opt,name=priority,proto3" json:"priority,omitempty"`
-	Shard         uint32                 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
-	Key           []byte                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
-	Exclusive     bool                   `protobuf:"varint,6,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	TxnId     string                 `protobuf:"bytes,1,opt,name=txn_id,json=txnId,proto3" json:"txn_id,omitempty"`
+	Label     string                 `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
+	Priority  uint32                 `protobuf:"varint,3,opt,name=priority,proto3" json:"priority,omitempty"`
+	Shard     uint32                 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
+	Key       []byte                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Exclusive bool                   `protobuf:"varint,6,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	// key is the prefix of a scan.
+	IsPrefix      bool `protobuf:"varint,7,opt,name=is_prefix,json=isPrefix,proto3" json:"is_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CycleMember) Reset() {
 	*x = CycleMember{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[21]
+	mi := &file_edgechase_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2243,7 @@ func (x *CycleMember) String() string {
 func (*CycleMember) ProtoMessage() {}
 
 func (x *CycleMember) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[21]
+	mi := &file_edgechase_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2256,7 @@ func (x *CycleMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleMember.ProtoReflect.Descriptor instead.
 func (*CycleMember) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CycleMember) GetTxnId() string {
@@ -2182,6 +2301,13 @@ func (x *CycleMember) GetExclusive() bool {
 	return false
 }
 
+func (x *CycleMember) GetIsPrefix() bool {
+	if x != nil {
+		return x.IsPrefix
+	}
+	return false
+}
+
 // GetOutcomeRequest names a commit.
 type GetOutcomeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2198,7 +2324,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[22]
+	mi := &file_edgechase_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2336,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[22]
+	mi := &file_edgechase_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2349,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetOutcomeRequest) GetTxnId() string {
@@ -2267,7 +2393,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[23]
+	mi := &file_edgechase_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2405,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[23]
+	mi := &file_edgechase_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2418,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() Outcome {
@@ -2332,7 +2458,7 @@ type ListLeadersRequest struct {
 
 func (x *ListLeadersRequest) Reset() {
 	*x = ListLeadersRequest{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[24]
+	mi := &file_edgechase_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2470,7 @@ func (x *ListLeadersRequest) String() string {
 func (*ListLeadersRequest) ProtoMessage() {}
 
 func (x *ListLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[24]
+	mi := &file_edgechase_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2483,7 @@ func (x *ListLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeadersRequest.ProtoReflect.Descriptor instead.
 func (*ListLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 // ListLeadersResponse is a routing hint, which may be out of date.
@@ -2371,7 +2497,7 @@ type ListLeadersResponse struct {
 
 func (x *ListLeadersResponse) Reset() {
 	*x = ListLeadersResponse{}
-	mi := &file_edgechase_v1_store_proto_msgTypes[25]
+	mi := &file_edgechase_v1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2509,7 @@ func (x *ListLeadersResponse) String() string {
 func (*ListLeadersResponse) ProtoMessage() {}
 
 func (x *ListLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgechase_v1_store_proto_msgTypes[25]
+	mi := &file_edgechase_v1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2522,7 @@ func (x *ListLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeadersResponse.ProtoReflect.Descriptor instead.
 func (*ListLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{25}
+	return file_edgechase_v1_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListLeadersResponse) GetClientAddresses() []string {
@@ -2485,7 +2611,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\vReservedIDs\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\aR\vcoordinator\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x06R\rfirstSequence\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xff\x05\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xac\x06\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x125\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x17.edgechase.v1.OperationR\toperation\x12\x14\n" +
@@ -2514,7 +2640,15 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x13accepts_provisional\x18\x17 \x01(\bR\x12acceptsProvisional\x12\x14\n" +
 	"\x05class\x18\x1e \x01(\tR\x05class\x12\x1f\n" +
 	"\vuses_credit\x18\x1f \x01(\bR\n" +
-	"usesCredit\"\xc6\x01\n" +
+	"usesCredit\x12+\n" +
+	"\x04scan\x18) \x01(\v2\x17.edgechase.v1.ScanRangeR\x04scan\"n\n" +
+	"\tScanRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x19\n" +
+	"\bmax_rows\x18\x03 \x01(\rR\amaxRows\x12\x1e\n" +
+	"\n" +
+	"descending\x18\x04 \x01(\bR\n" +
+	"descending\"\xc6\x01\n" +
 	"\x04Step\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.edgechase.v1.StepKindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2535,7 +2669,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xd2\x04\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xed\x04\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x15.edgechase.v1.OutcomeR\aoutcome\x12\x15\n" +
@@ -2552,25 +2686,29 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\vprovisional\x18\x16 \x01(\bR\vprovisional\x12$\n" +
 	"\x0eretry_after_us\x18\x1e \x01(\x04R\fretryAfterUs\x12@\n" +
 	"\x10presumed_outcome\x18\x1f \x01(\x0e2\x15.edgechase.v1.OutcomeR\x0fpresumedOutcome\x12;\n" +
-	"\tadmission\x18  \x01(\v2\x1d.edgechase.v1.AdmissionReportR\tadmission\"g\n" +
+	"\tadmission\x18  \x01(\v2\x1d.edgechase.v1.AdmissionReportR\tadmission\x12\x19\n" +
+	"\bhas_more\x18! \x01(\bR\ahasMore\"\x84\x01\n" +
 	"\fLockConflict\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\"\n" +
 	"\rholder_txn_id\x18\x02 \x01(\tR\vholderTxnId\x12!\n" +
-	"\fholder_label\x18\x03 \x01(\tR\vholderLabel\"3\n" +
+	"\fholder_label\x18\x03 \x01(\tR\vholderLabel\x12\x1b\n" +
+	"\tis_prefix\x18\x04 \x01(\bR\bisPrefix\"E\n" +
 	"\x03Row\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x16\n" +
-	"\x06exists\x18\x02 \x01(\bR\x06exists\"\x98\x01\n" +
+	"\x06exists\x18\x02 \x01(\bR\x06exists\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"\x98\x01\n" +
 	"\bDeadlock\x12%\n" +
 	"\x0ecertificate_id\x18\x01 \x01(\tR\rcertificateId\x123\n" +
 	"\amembers\x18\x02 \x03(\v2\x19.edgechase.v1.CycleMemberR\amembers\x120\n" +
-	"\x14omitted_member_count\x18\x03 \x01(\rR\x12omittedMemberCount\"\x9c\x01\n" +
+	"\x14omitted_member_count\x18\x03 \x01(\rR\x12omittedMemberCount\"\xb9\x01\n" +
 	"\vCycleMember\x12\x15\n" +
 	"\x06txn_id\x18\x01 \x01(\tR\x05txnId\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\rR\bpriority\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12\x1c\n" +
-	"\texclusive\x18\x06 \x01(\bR\texclusive\"x\n" +
+	"\texclusive\x18\x06 \x01(\bR\texclusive\x12\x1b\n" +
+	"\tis_prefix\x18\a \x01(\bR\bisPrefix\"x\n" +
 	"\x11GetOutcomeRequest\x12\x15\n" +
 	"\x06txn_id\x18\x01 \x01(\tR\x05txnId\x12&\n" +
 	"\x0ffirst_write_key\x18\x02 \x01(\fR\rfirstWriteKey\x12$\n" +
@@ -2588,7 +2726,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x16WAIT_CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWAIT_CAUSE_ROW\x10\x01\x12\x1c\n" +
 	"\x18WAIT_CAUSE_CONTENDED_KEY\x10\x02\x12\x14\n" +
-	"\x10WAIT_CAUSE_SHARD\x10\x03*\x89\x02\n" +
+	"\x10WAIT_CAUSE_SHARD\x10\x03*\xbc\x02\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15OPERATION_LOCK_SHARED\x10\x01\x12\x1c\n" +
@@ -2600,7 +2738,9 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x17OPERATION_LOCK_IN_ORDER\x10\n" +
 	"\x12\x1a\n" +
 	"\x16OPERATION_COMMIT_STEPS\x10\v\x12\x15\n" +
-	"\x11OPERATION_SUSPEND\x10\f*\xfd\x01\n" +
+	"\x11OPERATION_SUSPEND\x10\f\x12\x12\n" +
+	"\x0eOPERATION_SCAN\x10\r\x12\x1d\n" +
+	"\x19OPERATION_SCAN_FOR_UPDATE\x10\x0e*\xfd\x01\n" +
 	"\bStepKind\x12\x19\n" +
 	"\x15STEP_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTEP_KIND_READ\x10\x01\x12\x1d\n" +
@@ -2649,7 +2789,7 @@ func file_edgechase_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_edgechase_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_edgechase_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_edgechase_v1_store_proto_goTypes = []any{
 	(WaitCause)(0),                  // 0: edgechase.v1.WaitCause
 	(Operation)(0),                  // 1: edgechase.v1.Operation
@@ -2669,28 +2809,29 @@ var file_edgechase_v1_store_proto_goTypes = []any{
 	(*Placement)(nil),               // 15: edgechase.v1.Placement
 	(*ReservedIDs)(nil),             // 16: edgechase.v1.ReservedIDs
 	(*Call)(nil),                    // 17: edgechase.v1.Call
-	(*Step)(nil),                    // 18: edgechase.v1.Step
-	(*Resume)(nil),                  // 19: edgechase.v1.Resume
-	(*Write)(nil),                   // 20: edgechase.v1.Write
-	(*Reply)(nil),                   // 21: edgechase.v1.Reply
-	(*LockConflict)(nil),            // 22: edgechase.v1.LockConflict
-	(*Row)(nil),                     // 23: edgechase.v1.Row
-	(*Deadlock)(nil),                // 24: edgechase.v1.Deadlock
-	(*CycleMember)(nil),             // 25: edgechase.v1.CycleMember
-	(*GetOutcomeRequest)(nil),       // 26: edgechase.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),      // 27: edgechase.v1.GetOutcomeResponse
-	(*ListLeadersRequest)(nil),      // 28: edgechase.v1.ListLeadersRequest
-	(*ListLeadersResponse)(nil),     // 29: edgechase.v1.ListLeadersResponse
+	(*ScanRange)(nil),               // 18: edgechase.v1.ScanRange
+	(*Step)(nil),                    // 19: edgechase.v1.Step
+	(*Resume)(nil),                  // 20: edgechase.v1.Resume
+	(*Write)(nil),                   // 21: edgechase.v1.Write
+	(*Reply)(nil),                   // 22: edgechase.v1.Reply
+	(*LockConflict)(nil),            // 23: edgechase.v1.LockConflict
+	(*Row)(nil),                     // 24: edgechase.v1.Row
+	(*Deadlock)(nil),                // 25: edgechase.v1.Deadlock
+	(*CycleMember)(nil),             // 26: edgechase.v1.CycleMember
+	(*GetOutcomeRequest)(nil),       // 27: edgechase.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),      // 28: edgechase.v1.GetOutcomeResponse
+	(*ListLeadersRequest)(nil),      // 29: edgechase.v1.ListLeadersRequest
+	(*ListLeadersResponse)(nil),     // 30: edgechase.v1.ListLeadersResponse
 }
 var file_edgechase_v1_store_proto_depIdxs = []int32{
-	18, // 0: edgechase.v1.RunStepsRequest.steps:type_name -> edgechase.v1.Step
+	19, // 0: edgechase.v1.RunStepsRequest.steps:type_name -> edgechase.v1.Step
 	3,  // 1: edgechase.v1.RunStepsResponse.outcome:type_name -> edgechase.v1.Outcome
-	23, // 2: edgechase.v1.RunStepsResponse.rows:type_name -> edgechase.v1.Row
-	23, // 3: edgechase.v1.RunStepsResponse.failed_row:type_name -> edgechase.v1.Row
+	24, // 2: edgechase.v1.RunStepsResponse.rows:type_name -> edgechase.v1.Row
+	24, // 3: edgechase.v1.RunStepsResponse.failed_row:type_name -> edgechase.v1.Row
 	17, // 4: edgechase.v1.SessionRequest.calls:type_name -> edgechase.v1.Call
 	9,  // 5: edgechase.v1.SessionRequest.backlogs:type_name -> edgechase.v1.ClassBacklog
 	17, // 6: edgechase.v1.SendBulkCallsRequest.calls:type_name -> edgechase.v1.Call
-	21, // 7: edgechase.v1.SessionResponse.replies:type_name -> edgechase.v1.Reply
+	22, // 7: edgechase.v1.SessionResponse.replies:type_name -> edgechase.v1.Reply
 	15, // 8: edgechase.v1.SessionResponse.placement:type_name -> edgechase.v1.Placement
 	14, // 9: edgechase.v1.SessionResponse.wait_notices:type_name -> edgechase.v1.WaitNotice
 	0,  // 10: edgechase.v1.WaitNotice.cause:type_name -> edgechase.v1.WaitCause
@@ -2698,35 +2839,36 @@ var file_edgechase_v1_store_proto_depIdxs = []int32{
 	16, // 12: edgechase.v1.Placement.reserved_ids:type_name -> edgechase.v1.ReservedIDs
 	16, // 13: edgechase.v1.Placement.bulk_reserved_ids:type_name -> edgechase.v1.ReservedIDs
 	1,  // 14: edgechase.v1.Call.operation:type_name -> edgechase.v1.Operation
-	20, // 15: edgechase.v1.Call.writes:type_name -> edgechase.v1.Write
-	19, // 16: edgechase.v1.Call.resume:type_name -> edgechase.v1.Resume
-	18, // 17: edgechase.v1.Call.steps:type_name -> edgechase.v1.Step
-	2,  // 18: edgechase.v1.Step.kind:type_name -> edgechase.v1.StepKind
-	3,  // 19: edgechase.v1.Reply.outcome:type_name -> edgechase.v1.Outcome
-	23, // 20: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
-	24, // 21: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
-	22, // 22: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
-	3,  // 23: edgechase.v1.Reply.presumed_outcome:type_name -> edgechase.v1.Outcome
-	13, // 24: edgechase.v1.Reply.admission:type_name -> edgechase.v1.AdmissionReport
-	25, // 25: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
-	3,  // 26: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
-	4,  // 27: edgechase.v1.StoreService.RunSteps:input_type -> edgechase.v1.RunStepsRequest
-	8,  // 28: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
-	10, // 29: edgechase.v1.StoreService.SendBulkCalls:input_type -> edgechase.v1.SendBulkCallsRequest
-	26, // 30: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
-	28, // 31: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
-	6,  // 32: edgechase.v1.StoreService.WatchHeartbeats:input_type -> edgechase.v1.WatchHeartbeatsRequest
-	5,  // 33: edgechase.v1.StoreService.RunSteps:output_type -> edgechase.v1.RunStepsResponse
-	12, // 34: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
-	11, // 35: edgechase.v1.StoreService.SendBulkCalls:output_type -> edgechase.v1.SendBulkCallsResponse
-	27, // 36: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
-	29, // 37: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
-	7,  // 38: edgechase.v1.StoreService.WatchHeartbeats:output_type -> edgechase.v1.WatchHeartbeatsResponse
-	33, // [33:39] is the sub-list for method output_type
-	27, // [27:33] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	21, // 15: edgechase.v1.Call.writes:type_name -> edgechase.v1.Write
+	20, // 16: edgechase.v1.Call.resume:type_name -> edgechase.v1.Resume
+	19, // 17: edgechase.v1.Call.steps:type_name -> edgechase.v1.Step
+	18, // 18: edgechase.v1.Call.scan:type_name -> edgechase.v1.ScanRange
+	2,  // 19: edgechase.v1.Step.kind:type_name -> edgechase.v1.StepKind
+	3,  // 20: edgechase.v1.Reply.outcome:type_name -> edgechase.v1.Outcome
+	24, // 21: edgechase.v1.Reply.rows:type_name -> edgechase.v1.Row
+	25, // 22: edgechase.v1.Reply.deadlock:type_name -> edgechase.v1.Deadlock
+	23, // 23: edgechase.v1.Reply.conflict:type_name -> edgechase.v1.LockConflict
+	3,  // 24: edgechase.v1.Reply.presumed_outcome:type_name -> edgechase.v1.Outcome
+	13, // 25: edgechase.v1.Reply.admission:type_name -> edgechase.v1.AdmissionReport
+	26, // 26: edgechase.v1.Deadlock.members:type_name -> edgechase.v1.CycleMember
+	3,  // 27: edgechase.v1.GetOutcomeResponse.outcome:type_name -> edgechase.v1.Outcome
+	4,  // 28: edgechase.v1.StoreService.RunSteps:input_type -> edgechase.v1.RunStepsRequest
+	8,  // 29: edgechase.v1.StoreService.Session:input_type -> edgechase.v1.SessionRequest
+	10, // 30: edgechase.v1.StoreService.SendBulkCalls:input_type -> edgechase.v1.SendBulkCallsRequest
+	27, // 31: edgechase.v1.StoreService.GetOutcome:input_type -> edgechase.v1.GetOutcomeRequest
+	29, // 32: edgechase.v1.StoreService.ListLeaders:input_type -> edgechase.v1.ListLeadersRequest
+	6,  // 33: edgechase.v1.StoreService.WatchHeartbeats:input_type -> edgechase.v1.WatchHeartbeatsRequest
+	5,  // 34: edgechase.v1.StoreService.RunSteps:output_type -> edgechase.v1.RunStepsResponse
+	12, // 35: edgechase.v1.StoreService.Session:output_type -> edgechase.v1.SessionResponse
+	11, // 36: edgechase.v1.StoreService.SendBulkCalls:output_type -> edgechase.v1.SendBulkCallsResponse
+	28, // 37: edgechase.v1.StoreService.GetOutcome:output_type -> edgechase.v1.GetOutcomeResponse
+	30, // 38: edgechase.v1.StoreService.ListLeaders:output_type -> edgechase.v1.ListLeadersResponse
+	7,  // 39: edgechase.v1.StoreService.WatchHeartbeats:output_type -> edgechase.v1.WatchHeartbeatsResponse
+	34, // [34:40] is the sub-list for method output_type
+	28, // [28:34] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_edgechase_v1_store_proto_init() }
@@ -2734,14 +2876,14 @@ func file_edgechase_v1_store_proto_init() {
 	if File_edgechase_v1_store_proto != nil {
 		return
 	}
-	file_edgechase_v1_store_proto_msgTypes[14].OneofWrappers = []any{}
+	file_edgechase_v1_store_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgechase_v1_store_proto_rawDesc), len(file_edgechase_v1_store_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,8 +34,11 @@ func IsRequestRecordKey[Key string | []byte](key Key) bool {
 // RequestRecordDescription stands for RequestRecordPrefix in text for a person.
 const RequestRecordDescription = "(request)"
 
-// DescribeKey returns key for a person: unchanged, unless it is that of a request record.
+// DescribeKey returns key for a person: unchanged, unless it is that of a request record or of a prefix lock.
 func DescribeKey(key string) string {
+	if prefix, isPrefixLock := ParsePrefixLockKey(key); isPrefixLock {
+		return PrefixLockDescription + prefix
+	}
 	if idempotencyKey, isRecord := ParseRequestRecordKey(key); isRecord {
 		return RequestRecordDescription + idempotencyKey
 	}

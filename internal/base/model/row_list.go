@@ -54,6 +54,17 @@ func (l RowList) CountRows() (rowCount int) {
 	return rowCount
 }
 
+// ReverseRows returns a list with the rows in the opposite order.
+func (l RowList) ReverseRows() RowList {
+	reversed := make(RowList, len(l))
+	end := len(l)
+	for key, value := range l.ListRows {
+		end -= ComputeRowBytes(len(key), len(value))
+		reversed[:end].AppendRow(key, value)
+	}
+	return reversed
+}
+
 // IsComplete reports whether the list has no truncated row.
 func (l RowList) IsComplete() bool {
 	for len(l) > 0 {

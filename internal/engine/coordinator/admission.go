@@ -204,7 +204,7 @@ func (a *admitter) expireDelayedCall(txn *transaction) {
 	if txn.ticket.GetLimiter().IsCongested() {
 		key := txn.call.getPendingKey()
 		a.txns.fail(txn, ending{
-			outcome: model.OutcomeLockTimeout, conflict: &pb.LockConflict{Key: key},
+			outcome: model.OutcomeLockTimeout, conflict: makeConflict(key),
 			detail: fmt.Sprintf(model.AdmissionTimeoutDetail, model.DescribeKey(string(key))),
 		})
 		return

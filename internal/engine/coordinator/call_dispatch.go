@@ -76,6 +76,8 @@ func (s *Session) startCall(txn *transaction, call *pb.Call) {
 	switch call.GetOperation() {
 	case pb.Operation_OPERATION_LOCK_SHARED, pb.Operation_OPERATION_LOCK_EXCLUSIVE, pb.Operation_OPERATION_LOCK_IN_ORDER:
 		end = s.coordinator.locks.startCall(txn, call)
+	case pb.Operation_OPERATION_SCAN, pb.Operation_OPERATION_SCAN_FOR_UPDATE:
+		end = s.coordinator.locks.startScan(txn, call)
 	case pb.Operation_OPERATION_COMMIT_STEPS:
 		end = s.coordinator.pipelines.startCall(txn, call)
 	case pb.Operation_OPERATION_COMMIT:

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -60,7 +59,7 @@ func (d *lockDriver) expireCall(txn *transaction) {
 	case txn.lifecycle.isWithdrawing():
 		end.outcome = l.withdrawalOutcome
 	case !l.noWait:
-		end.outcome, end.conflict = model.OutcomeLockTimeout, &pb.LockConflict{Key: l.getPendingKey()}
+		end.outcome, end.conflict = model.OutcomeLockTimeout, makeConflict(l.getPendingKey())
 	}
 	d.txns.fail(txn, end)
 }

@@ -118,7 +118,7 @@ func (t *transaction) selectContendedKey(routes shardRoutes) []byte {
 func (h *heldLocks) restoreGrants(id model.TxnID, resumeState []byte, routes shardRoutes) (grantCount int32, isComplete bool) {
 	hasIncrement := false // No reply has one, and a shard restores it without a test.
 	isComplete = h.grants.restoreState(id, resumeState, func(grant loggedGrant) {
-		grantCount, hasIncrement = grantCount+1, hasIncrement || grant.mode == model.Increment
+		grantCount, hasIncrement = grantCount+1, hasIncrement || grant.mode == model.Increment && !model.IsPrefixLockKey(grant.key)
 		h.hasDependency = h.hasDependency || grant.dependency > 0
 		h.addParticipant(routes.findShard(grant.key), grant.token, grant.epoch)
 	})

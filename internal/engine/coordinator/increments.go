@@ -44,16 +44,6 @@ func requireExclusiveMode(txn *transaction, index int32) {
 	}
 }
 
-// handleRefusedIncrement asks for the pending key again, in exclusive mode. The shard has returned its increment lock.
-func (d *lockDriver) handleRefusedIncrement(txn *transaction, reply *wire.LockReply) {
-	txn.detection.EndWait(reply.Floor)
-	requireExclusiveMode(txn, txn.call.grantedCount)
-	txn.call.keys[txn.call.grantedCount].mayDowngrade = true
-	txn.call.markRefused()
-	txn.requests.countGrant(1)
-	d.continueCall(txn, txn.call.values)
-}
-
 // applyDowngrade precedes the use of a grant. With model.Shared, the steps of the row run like ADD, and fail.
 func applyDowngrade(txn *transaction, mode model.Mode) {
 	key := &txn.call.keys[txn.call.grantedCount]

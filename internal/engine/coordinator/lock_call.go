@@ -42,6 +42,8 @@ type lockCall struct {
 	hasDiscardedValues bool
 	charge             valueCharge
 
+	// scan is nil unless the call is one.
+	scan *wire.Scan
 	// largeKeys is nil for a short call, and for a pipelined one whose program is in memory.
 	largeKeys *largeKeyList
 

@@ -118,11 +118,11 @@ func makeReadLimitEnding() ending {
 func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 	l := &txn.call
 	remainingKeys := l.getRemainingKeys()
-	if len(reply.Values) == 0 && remainingKeys[0].mode == model.Increment {
-		d.handleRefusedIncrement(txn, reply)
+	if len(reply.Values) == 0 {
+		d.handleEmptyGrant(txn, reply)
 		return
 	}
-	if len(reply.Values) == 0 || len(reply.Values) > len(remainingKeys) {
+	if len(reply.Values) > len(remainingKeys) {
 		return
 	}
 	applyDowngrade(txn, reply.DowngradedMode)

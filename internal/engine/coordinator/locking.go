@@ -149,7 +149,7 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 
 	request := d.makeRequest(txn, getRequestKeys(l.getRemainingKeys()), epoch)
 	l.serial = request.Serial
-	request.QueuedAt, request.IsRequeued, request.NoWait = l.queuedAt, txn.requests.mayHaveLostWait, l.noWait
+	request.QueuedAt, request.IsRequeued, request.NoWait, request.Scan = l.queuedAt, txn.requests.mayHaveLostWait, l.noWait, l.scan
 	request.IsAdmitted = request.IsAdmitted || l.delivery == deliveryRepeated || l.queuedAt != 0
 	if l.deadline != 0 {
 		request.Timeout = max(l.deadline-d.context.Now(), 1)

@@ -20,8 +20,15 @@ type ending struct {
 
 // replyBuffer holds the reused messages of a reply.
 type replyBuffer struct {
-	reply pb.Reply
-	rows  []*pb.Row
+	reply      pb.Reply
+	rows       []*pb.Row
+	pageValues []model.Value
+}
+
+func (b *replyBuffer) growRows(rowCount int) {
+	for len(b.rows) < rowCount {
+		b.rows = append(b.rows, new(pb.Row))
+	}
 }
 
 func (s *Session) startReply(txn *transaction) *pb.Reply {
@@ -41,14 +48,19 @@ func (s *Session) sendRows(txn *transaction, values []model.Value) {
 		reply.ResumeState = txn.held.grants.takeUnsent(txn.id, txn.owner.Generation, lockPoint, s.coordinator.Context.ClusterHistory)
 	}
 	reply.ContendedKey, reply.Provisional = txn.selectContendedKey(s.coordinator.routes), txn.held.hasDependency
-	s.sendWithRows(txn, reply, values, lockPoint)
+	if model.IsPrefixLockKey(reply.GetContendedKey()) {
+		reply.ContendedKey = nil
+	}
+	if txn.call.scan != nil {
+		s.sendPage(txn, reply, values[0], lockPoint)
+	} else {
+		s.sendWithRows(txn, reply, values, lockPoint)
+	}
 }
 
 func (s *Session) sendWithRows(txn *transaction, reply *pb.Reply, values []model.Value, lockPoint model.Timestamp) {
 	buffer := &s.coordinator.replyBuffer
-	for len(buffer.rows) < len(values) {
-		buffer.rows = append(buffer.rows, new(pb.Row))
-	}
+	buffer.growRows(len(values))
 	reply.Rows, reply.LockPoint = buffer.rows[:len(values)], uint64(lockPoint)
 	valueBytes := 0
 	for index, row := range reply.GetRows() {
@@ -94,12 +106,17 @@ func (s *Session) sendRefusal(handle uint64, end ending, isOutcomePresumed bool)
 }
 
 func makeConflictEnding(reply *wire.LockReply, key []byte) ending {
-	end := ending{outcome: reply.Failure, detail: fmt.Sprintf("key %q is locked", model.DescribeKey(string(key))), conflict: &pb.LockConflict{Key: key}}
+	end := ending{outcome: reply.Failure, detail: fmt.Sprintf("key %q is locked", model.DescribeKey(string(key))), conflict: makeConflict(key)}
 	if blocker := reply.Blocker; blocker != (wire.Blocker{}) {
 		end.conflict.HolderTxnId, end.conflict.HolderLabel = blocker.Txn.String(), blocker.Label
 		end.detail += fmt.Sprintf(" by transaction %s with label %q", blocker.Txn, blocker.Label)
 	}
 	return end
+}
+
+func makeConflict(lockKey []byte) *pb.LockConflict {
+	key, isPrefix := model.ParsePrefixLockKey(lockKey)
+	return &pb.LockConflict{Key: key, IsPrefix: isPrefix}
 }
 
 func describeDeadlock(certificate *model.Certificate) *pb.Deadlock {
@@ -113,9 +130,9 @@ func describeDeadlock(certificate *model.Certificate) *pb.Deadlock {
 			Label:     edge.Label,
 			Priority:  uint32(edge.Priority),
 			Shard:     uint32(edge.Shard),
-			Key:       []byte(edge.Key),
 			Exclusive: edge.WaitMode == model.Exclusive,
 		}
+		member.Key, member.IsPrefix = model.ParsePrefixLockKey([]byte(edge.Key))
 		if byteCount += maxMemberPrefixBytes + member.SizeVT(); byteCount > maxMemberBytes {
 			description.OmittedMemberCount = uint32(len(certificate.Edges) - index)
 			break

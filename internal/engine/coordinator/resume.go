@@ -361,7 +361,8 @@ func (d *resumeDriver) announceAbandonment(call *pb.Call) {
 func (d *resumeDriver) listCallShards(call *pb.Call) (shards []model.ShardID) {
 	keys, steps := call.GetKeys(), call.GetSteps()
 	switch call.GetOperation() {
-	case pb.Operation_OPERATION_LOCK_SHARED, pb.Operation_OPERATION_LOCK_EXCLUSIVE, pb.Operation_OPERATION_LOCK_IN_ORDER:
+	case pb.Operation_OPERATION_LOCK_SHARED, pb.Operation_OPERATION_LOCK_EXCLUSIVE, pb.Operation_OPERATION_LOCK_IN_ORDER,
+		pb.Operation_OPERATION_SCAN, pb.Operation_OPERATION_SCAN_FOR_UPDATE:
 		steps = nil
 	case pb.Operation_OPERATION_COMMIT_STEPS:
 		keys = nil

@@ -168,6 +168,9 @@ func (t *Table) TryAdd(r *Reservation, key string) (isReserved bool) {
 	return r.IsReserved()
 }
 
+// GetKey returns the row of a reservation that is attached.
+func (r *Reservation) GetKey() string { return r.account.key }
+
 // IsReserved reports whether r, which may be nil, is pending and not yet proposed.
 func (r *Reservation) IsReserved() bool { return r != nil && r.phase == phaseReserved }
 

@@ -17,10 +17,11 @@ type readOptions struct {
 	noWait             bool
 	acceptsProvisional bool
 	unreadKeys         wire.KeySet
+	scan               *wire.Scan
 }
 
 func makeReadOptions(request *wire.LockRequest, now time.Duration) readOptions {
-	options := readOptions{noWait: request.NoWait, acceptsProvisional: request.AcceptsProvisional, unreadKeys: request.UnreadKeys}
+	options := readOptions{noWait: request.NoWait, acceptsProvisional: request.AcceptsProvisional, unreadKeys: request.UnreadKeys, scan: request.Scan}
 	if request.NoWait {
 		options.deadline = now + blockerQueryTimeout
 	} else if request.Timeout > 0 {
@@ -50,8 +51,15 @@ func (r *lockReplier) findProvisionalCommit(key string) (commit uint64) {
 	return max(commit, r.increments.findProvisionalCommit(key))
 }
 
-func (r *lockReplier) findAwaitedKey(read *grantRead) (index int) {
-	return slices.IndexFunc(read.keys, func(key string) bool { return r.mustWaitForWriter(read.txn, key) })
+// findAwaitedKey returns "" unless read must wait for the writer of a row.
+func (r *lockReplier) findAwaitedKey(read *grantRead) string {
+	if model.IsPrefixLockKey(read.keys[0]) {
+		return r.findUnappliedWrite(read.keys[0])
+	}
+	if index := slices.IndexFunc(read.keys, func(key string) bool { return r.mustWaitForWriter(read.txn, key) }); index >= 0 {
+		return read.keys[index]
+	}
+	return ""
 }
 
 func (r *lockReplier) isUnloggedRepetition(txn *transaction) bool {
@@ -59,7 +67,7 @@ func (r *lockReplier) isUnloggedRepetition(txn *transaction) bool {
 }
 
 func (r *lockReplier) mustDelayRead(read *grantRead) bool {
-	return r.isUnloggedRepetition(read.txn) || r.findAwaitedKey(read) >= 0
+	return r.isUnloggedRepetition(read.txn) || r.findAwaitedKey(read) != ""
 }
 
 func (r *lockReplier) startOrDelayRead(read *grantRead) {
@@ -90,15 +98,16 @@ func (r *lockReplier) resumeDurableReads() {
 
 // expireDurableRead ends the request as if the writer still held the row.
 func (r *lockReplier) expireDurableRead(read *grantRead) {
-	index := r.findAwaitedKey(read)
-	if index < 0 || !r.isReadPending(read) || read.txn.State.isReleased() {
+	key := r.findAwaitedKey(read)
+	hasOpenWriter := r.findProvisionalCommit(key) != 0 || r.stager.findWriter(key) != nil // That of a prepared increment has ended.
+	if !hasOpenWriter || !r.isReadPending(read) || read.txn.State.isReleased() {
 		return
 	}
 	outcome := model.OutcomeLockTimeout
 	if read.txn.State.request.reads.noWait {
 		outcome = model.OutcomeLockNotAvailable
 	}
-	r.failWithConflict(read.txn, outcome, read.keys[index], r.findWriter(read.keys[index]))
+	r.failWithConflict(read.txn, outcome, key, r.findWriter(key))
 }
 
 // findWriter requires that key has a provisional value.

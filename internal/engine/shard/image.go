@@ -137,7 +137,7 @@ func restoreLocks(image *stored.TableImage) restoredLocks {
 		txn := content.txns.add(saved.ID, restoreTxnState(saved))
 		for _, grant := range saved.Grants {
 			restored := content.locks.Restore(txn, string(grant.Key), grant.Mode, grant.Number)
-			if restored.Since = grant.Since; grant.Mode == model.Increment {
+			if restored.Since = grant.Since; isRowIncrement(restored) {
 				restoreReservation(content.accounts, restored, grant.Change, grant.IsReserved)
 			}
 		}
@@ -172,6 +172,7 @@ func (t *table) restoreImage(image *stored.TableImage) {
 			txn.State.waiting.startTime -= max(time.Duration(t.env.context.GetClusterTime()-int64(saved.Since)), 0)
 		}
 	})
+	t.prefixes.addRestoredPrefixes()
 	t.restoredAt = t.recordContent(false)
 	for _, id := range sortTxnIDs(fences) {
 		body := t.env.buffers.decodeFence(fences[id])

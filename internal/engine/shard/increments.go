@@ -34,6 +34,11 @@ func addReservation(request *lockRequest, change model.BoundedDelta) {
 	request.Reservation, request.Txn.State.hasIncrements = escrow.NewReservation(change), true
 }
 
+// isRowIncrement excludes the writers of a prefix lock, which have the same mode, but no reservation.
+func isRowIncrement(request *lockRequest) bool {
+	return request.Mode == model.Increment && !model.IsPrefixLockKey(request.GetKey())
+}
+
 // getChange returns zero unless request is in model.Increment mode.
 func getChange(request *lockRequest) model.BoundedDelta {
 	if request.Reservation == nil {
@@ -45,7 +50,7 @@ func getChange(request *lockRequest) model.BoundedDelta {
 // findIncrementGrant returns nil unless txn holds key in model.Increment mode.
 func findIncrementGrant(locks *lockTable, txn *transaction, key string) *lockRequest {
 	if txn.State.hasIncrements {
-		if grant := locks.FindGrant(txn, unsafe.Slice(unsafe.StringData(key), len(key))); grant != nil && grant.Mode == model.Increment {
+		if grant := locks.FindGrant(txn, viewBytes(key)); grant != nil && grant.Mode == model.Increment {
 			return grant
 		}
 	}
@@ -54,6 +59,9 @@ func findIncrementGrant(locks *lockTable, txn *transaction, key string) *lockReq
 
 // viewKey converts key without a copy, for a callee that does not retain it.
 func viewKey(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
+
+// viewBytes converts key without a copy, for a callee that does not modify it.
+func viewBytes(key string) []byte { return unsafe.Slice(unsafe.StringData(key), len(key)) }
 
 // needsExclusiveMode reports whether request asks for an increment of a row that txn holds for anything else. An earlier owner has locked it then.
 func (k *incrementKeeper) needsExclusiveMode(txn *transaction, request *wire.LockRequest, index int) bool {
@@ -176,7 +184,7 @@ func findUntestedGrant(txn *transaction) int {
 		return -1
 	}
 	return slices.IndexFunc(txn.Grants, func(grant *lockRequest) bool {
-		return grant.Number == txn.State.request.number && grant.Mode == model.Increment && !grant.Reservation.IsReserved()
+		return grant.Number == txn.State.request.number && isRowIncrement(grant) && !grant.Reservation.IsReserved()
 	})
 }
 

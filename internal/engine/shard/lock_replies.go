@@ -24,6 +24,7 @@ type lockReplier struct {
 	// runDelegation is table.runDelegation.
 	runDelegation func(txn *transaction, stored model.Value)
 	increments    *incrementKeeper
+	sums          *sumProposer
 	// conflicts has the results of failWithConflict for conflictRetention, and while a reply may repeat them.
 	conflicts    map[model.TxnID]*stored.Conflict
 	durableReads []durableRead
@@ -76,7 +77,7 @@ func (r *lockReplier) sendGrant(txn *transaction, keys [][]byte) {
 	if txn.State.hasIncrements && !r.increments.reserveKeys(txn, keys) {
 		return
 	}
-	if len(keys) > 0 && r.isUnloggedRepetition(txn) {
+	if len(keys) > 0 && (r.isUnloggedRepetition(txn) || txn.State.request.reads.scan != nil) {
 		r.startOrDelayRead(newGrantRead(txn, keys))
 		return
 	}
@@ -197,7 +198,9 @@ func (r *lockReplier) readFromTable(reader *transaction, keyIndex int, key strin
 }
 
 func (r *lockReplier) readRow(reader *transaction, keyIndex int, key string, done func(model.Value, error)) {
-	if value, isKnown := r.readFromTable(reader, keyIndex, key); isKnown {
+	if scan := reader.State.request.reads.scan; scan != nil {
+		r.readPage(key, scan, done)
+	} else if value, isKnown := r.readFromTable(reader, keyIndex, key); isKnown {
 		done(value, nil)
 	} else {
 		r.rows.Read(key, done)
@@ -268,8 +271,14 @@ func (r *lockReplier) sendValues(txn *transaction, values []model.Value) {
 	if request.delegation != nil {
 		stagedAt = request.delegation.stagedAt
 	}
-	r.send(txn.State.owner, wire.LockReply{
+	reply := wire.LockReply{
 		Wait: getLastRequestID(txn), Token: txn.State.token, Floor: request.rankFloor, HasQueue: request.hasQueue, Values: values,
 		DowngradedMode: getDowngradedMode(txn), Dependency: txn.State.getDependency(), StagedAt: stagedAt,
-	})
+	}
+	if len(values) == 0 {
+		if grant := findLastPrefixLock(txn); grant != nil {
+			reply.PrefixLock, reply.PrefixMode = viewBytes(grant.GetKey()), grant.Mode
+		}
+	}
+	r.send(txn.State.owner, reply)
 }

@@ -17,6 +17,7 @@ type lockAcquirer struct {
 	locks        *lockTable
 	txns         *txnRegistry
 	waits        *waitManager
+	prefixes     *prefixLocker
 	noWait       *noWaitChecker
 	early        *earlyReleaser
 	victims      *victimKeeper
@@ -37,7 +38,7 @@ func isWellFormed(request *wire.LockRequest) bool {
 		request.Action == wire.ActionTry && len(request.Modes) == keyCount && !slices.ContainsFunc(request.Modes, isUndefined))
 	hasValidChanges := !request.HasIncrements() || len(request.Changes) == keyCount && (keyCount == 1 || request.Action != wire.ActionAcquire)
 	return hasValidModes && hasValidChanges && request.Wait.Request > 0 && keyCount > 0 && keyCount <= math.MaxUint16 &&
-		request.KeptKeyCount >= 0 && request.KeptKeyCount <= keyCount
+		request.KeptKeyCount >= 0 && request.KeptKeyCount <= keyCount && (request.Scan == nil || isWellFormedScan(request))
 }
 
 func (a *lockAcquirer) handleRequest(request *wire.LockRequest) {
@@ -108,11 +109,16 @@ func (a *lockAcquirer) handleFirstRequestOfOwner(txn *transaction, request *wire
 		}
 		a.waits.dropReplacedWait(txn)
 	}
-	if canContinue(txn, cmp.Or(request.Token, txn.State.token)) {
-		a.waits.probeOwner(txn) // A grant of the replaced wait carried a floor.
-		a.acquireLocks(txn, request)
-	} else {
+	if !canContinue(txn, cmp.Or(request.Token, txn.State.token)) {
 		a.replier.sendRefusal(request.Wait, request.Owner, model.OutcomeLockLost)
+		return
+	}
+	a.waits.probeOwner(txn) // A grant of the replaced wait carried a floor.
+	if holdsOnlyPrefixLocks(txn) { // The new owner may not know of them, and must list this shard before it waits (P7).
+		txn.State.startRequest(request.Wait.Request)
+		a.replier.sendGrant(txn, nil)
+	} else {
+		a.acquireLocks(txn, request)
 	}
 }
 
@@ -142,10 +148,15 @@ func (a *lockAcquirer) deferWhilePinned(txn *transaction, request *wire.LockRequ
 	if !a.waits.detector.IsPinned(txn.ID) {
 		return false
 	}
+	a.repeatWhenUnpinned(txn.ID, txn, request)
+	return true
+}
+
+// repeatWhenUnpinned has the coordinator of txn repeat request once pinned has no pin.
+func (a *lockAcquirer) repeatWhenUnpinned(pinned model.TxnID, txn *transaction, request *wire.LockRequest) {
 	repeat := &wire.RepeatRequest{Wait: request.Wait, Shard: a.env.shard}
 	txn.Share()
-	a.waits.detector.RunWhenUnpinned(txn.ID, func() { a.env.context.SendToCoordinator(getCoordinator(txn), repeat) })
-	return true
+	a.waits.detector.RunWhenUnpinned(pinned, func() { a.env.context.SendToCoordinator(getCoordinator(txn), repeat) })
 }
 
 // returnLocks undoes the end of a try. The grants that it has added are the last of txn, in the order of its keys.
@@ -163,6 +174,9 @@ func (a *lockAcquirer) returnLocks(txn *transaction, request *wire.LockRequest) 
 }
 
 func (a *lockAcquirer) acquireLocks(txn *transaction, request *wire.LockRequest) {
+	if request.Scan != nil && !a.prepareScan(txn, request) {
+		return
+	}
 	txn.State.startRequest(request.Wait.Request)
 	a.cpu.Charge(request.Class, len(request.Keys), 0)
 	txn.State.request.class = request.Class
@@ -180,7 +194,7 @@ func (a *lockAcquirer) acquireLocks(txn *transaction, request *wire.LockRequest)
 		txn.State.deferRequest()
 		a.noWait.addRequest(txn.Share(), request)
 	default:
-		a.waits.startWait(txn, request)
+		a.prefixes.startWait(txn, request)
 	}
 }
 
@@ -197,6 +211,9 @@ func (a *lockAcquirer) grantFreeKeys(txn *transaction, request *wire.LockRequest
 			break
 		}
 		if a.replier.increments.needsExclusiveMode(txn, request, index) {
+			break
+		}
+		if a.prefixes.hasPrefixes() && !a.prefixes.tryLockPrefixes(txn, key, request.GetMode(index), number, a.reclaims.observeGrant) {
 			break
 		}
 		grant := a.acquireKey(txn, key, request.GetMode(index), number)

@@ -25,8 +25,9 @@ type noWaitChecker struct {
 	env       *environment
 	locks     *lockTable
 	replier   *lockReplier
+	prefixes  *prefixLocker
 	isServing func() bool
-	// grantFreeKeys is lockAcquirer.grantFreeKeys.
+	// grantFreeKeys is lockAcquirer.retryKeys.
 	grantFreeKeys func(*transaction, *wire.LockRequest) bool
 
 	// The requests are not handed over, because coordinators repeat them to the next table.
@@ -99,7 +100,7 @@ func (c *noWaitChecker) retryRequest(request *deferredRequest) {
 
 // expireRequest reports no conflict for a row that reclaimPeriod has reserved, whose placeholder has no ID.
 func (c *noWaitChecker) expireRequest(request *deferredRequest) {
-	request.blocker = c.locks.FindBlocker(request.txn, string(request.keys[0]), request.mode, func(*transaction) bool { return true })
+	request.blocker = c.findBlocker(request, func(*transaction) bool { return true })
 	if request.blocker == nil || request.blocker.ID == (model.TxnID{}) {
 		c.replier.failRequest(request.txn, model.OutcomeUnavailable)
 	} else {
@@ -107,8 +108,16 @@ func (c *noWaitChecker) expireRequest(request *deferredRequest) {
 	}
 }
 
+func (c *noWaitChecker) findBlocker(request *deferredRequest, isEligible func(*transaction) bool) *transaction {
+	key, mode := c.prefixes.findBlockedLock(request.txn, request.keys[0], request.mode)
+	if held := c.locks.FindGrant(request.txn, key); held != nil {
+		mode = mode.Combine(held.Mode)
+	}
+	return c.locks.FindBlocker(request.txn, string(key), mode, isEligible)
+}
+
 func (c *noWaitChecker) queryNextBlocker(request *deferredRequest) {
-	request.blocker = c.locks.FindBlocker(request.txn, string(request.keys[0]), request.mode, mayBeOpen)
+	request.blocker = c.findBlocker(request, mayBeOpen)
 	if request.blocker == nil {
 		return
 	}

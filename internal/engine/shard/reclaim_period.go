@@ -31,12 +31,14 @@ type reclaimPeriod struct {
 	locks    *lockTable
 	accounts *escrow.Table
 	held     *heldRequests
+	prefixes *prefixLocker
 
 	previous endedEpoch
 	// failureTime is a Timestamp at which the previous leader probably still served.
 	failureTime model.Timestamp
 	// grantedModes combines the modes in which this epoch has granted or restored each row.
 	grantedModes map[string]rowModes
+	overlaps     overlapHistory
 	// closedTxns may not reclaim: they have done so, have ended, or were reported as not committed.
 	closedTxns map[model.TxnID]bool
 	// reservations has the rows that stay closed until their holder returns.
@@ -60,7 +62,7 @@ func (p *reclaimPeriod) start(previous endedEpoch) {
 	p.previous = previous
 	p.failureTime = context.NextTimestamp() - model.Timestamp(2*p.env.cluster.Timers.Election+p.env.cluster.Timers.Lease)
 	p.grantedModes, p.closedTxns, p.reservations = map[string]rowModes{}, map[model.TxnID]bool{}, map[string]*reservation{}
-	p.lastClaimTime = context.Now()
+	p.lastClaimTime, p.overlaps = context.Now(), makeOverlapHistory(p.prefixes.txns.shareAll())
 	context.Schedule(claimIdleTimeout, p.endShortReservations)
 	context.Schedule(reservationDuration, func() {
 		p.endReservations(func(*reservation) bool { return true })
@@ -90,14 +92,14 @@ func (p *reclaimPeriod) endReservations(isSelected func(*reservation) bool) {
 }
 
 func (p *reclaimPeriod) refuseClaims() {
-	p.grantedModes, p.closedTxns = nil, nil
+	p.grantedModes, p.closedTxns, p.overlaps = nil, nil, overlapHistory{}
 	p.env.markDirty() // The flush answers the blockedClaims.
 }
 
 func (p *reclaimPeriod) observeGrant(grant *lockRequest) {
 	if p.grantedModes != nil {
 		mode := grant.Mode
-		if mode == model.Increment { // Its test did not count the reservations that are still to be claimed.
+		if isRowIncrement(grant) { // Its test did not count the reservations that are still to be claimed.
 			mode = model.Exclusive
 		}
 		p.raiseModes(strings.Clone(grant.GetKey()), rowModes{granted: mode})
@@ -105,6 +107,7 @@ func (p *reclaimPeriod) observeGrant(grant *lockRequest) {
 }
 
 func (p *reclaimPeriod) raiseModes(key string, added rowModes) {
+	p.overlaps.observeScan(key, added.granted.Combine(added.restored))
 	known := p.grantedModes[key]
 	p.grantedModes[key] = rowModes{known.granted.Combine(added.granted), known.restored.Combine(added.restored)}
 }
@@ -142,6 +145,9 @@ func (p *reclaimPeriod) ensureReservation(key string) *reservation {
 
 func (p *reclaimPeriod) updateReservations(claim *wire.Claim) {
 	for _, claimed := range claim.Grants {
+		if model.IsPrefixLockKey(claimed.Key) { // A placeholder would make it active without its writers.
+			continue
+		}
 		if claim.Action == wire.ActionReserve {
 			if r := p.ensureReservation(claimed.Key); r != nil {
 				r.claimant = claim.Txn
@@ -163,12 +169,12 @@ func (p *reclaimPeriod) endReservation(key string) {
 }
 
 func (p *reclaimPeriod) canRestore(claim *wire.Claim) bool {
-	return p.isValid(claim) && !slices.ContainsFunc(claim.Grants, func(claimed wire.ClaimedGrant) bool { return p.isTaken(claim, claimed) })
+	return p.isValid(claim) && !p.hasOverlap(claim) && !slices.ContainsFunc(claim.Grants, func(claimed wire.ClaimedGrant) bool { return p.isTaken(claim, claimed) })
 }
 
 // awaitsRecoveredHolder reports whether only holders that this epoch has neither granted nor restored prevent canRestore.
 func (p *reclaimPeriod) awaitsRecoveredHolder(claim *wire.Claim) bool {
-	return p.isValid(claim) && !p.canRestore(claim) && !slices.ContainsFunc(claim.Grants, func(claimed wire.ClaimedGrant) bool {
+	return p.isValid(claim) && !p.canRestore(claim) && !p.hasOverlap(claim) && !slices.ContainsFunc(claim.Grants, func(claimed wire.ClaimedGrant) bool {
 		return p.grantedModes[claimed.Key].granted.Combine(p.grantedModes[claimed.Key].restored).ConflictsWith(claimed.Mode)
 	})
 }
@@ -198,15 +204,17 @@ func (p *reclaimPeriod) isTaken(claim *wire.Claim, claimed wire.ClaimedGrant) bo
 // restoreGrants requires canRestore.
 func (p *reclaimPeriod) restoreGrants(txn *transaction, claim *wire.Claim) {
 	p.closeTxn(txn.ID)
+	p.activateClaimedPrefixes(claim)
 	for index, claimed := range claim.Grants {
 		p.endReservation(claimed.Key)
 		p.raiseModes(claimed.Key, rowModes{restored: claimed.Mode})
 		if held := p.locks.FindGrant(txn, []byte(claimed.Key)); held != nil {
 			held.Mode = held.Mode.Combine(claimed.Mode)
-		} else if grant := p.locks.Restore(txn, claimed.Key, claimed.Mode, uint32(index+1)); claimed.Mode == model.Increment {
+		} else if grant := p.locks.Restore(txn, claimed.Key, claimed.Mode, uint32(index+1)); isRowIncrement(grant) {
 			restoreReservation(p.accounts, grant, *claimed.Change, !claim.MayHaveVoted) // A vote needs no reservation, and a resume is tested again.
 		}
 	}
+	p.restoreImpliedGrants(txn)
 	for _, grant := range txn.Grants {
 		p.env.recorder.recordGrantAs(grant, eventlog.GrantReclaimed)
 	}

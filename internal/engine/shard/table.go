@@ -31,6 +31,7 @@ type table struct {
 	votes       *readVoter
 	replier     *lockReplier
 	waits       *waitManager
+	prefixes    *prefixLocker
 	acquirer    *lockAcquirer
 	noWait      *noWaitChecker
 	releaser    *lockReleaser

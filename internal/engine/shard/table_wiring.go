@@ -34,16 +34,18 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 	t.increments = &incrementKeeper{env: env, locks: locks, accounts: content.accounts, replier: t.replier}
 	locks.PlanTurn = t.increments.planTurn
 	t.sums = &sumProposer{increments: t.increments, deliverDeferred: r.deliverDeferred}
-	t.replier.increments, early.sums = t.increments, t.sums
+	t.replier.increments, t.replier.sums, early.sums = t.increments, t.sums, t.sums
 	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims}
+	t.prefixes = &prefixLocker{env: env, locks: locks, txns: txns, waits: t.waits, lockKeys: map[string]string{}}
+	reclaims.prefixes = t.prefixes
 	queue := &commitQueue{table: t}
 	t.restores = &restoreKeeper{txns: txns, state: &r.state, rows: r.rows, proposer: t.proposer, reclaims: reclaims, queue: queue}
 	t.acquirer = &lockAcquirer{
 		env: env, locks: locks, txns: txns, waits: t.waits, replier: t.replier, cpu: &set.cpu, isFull: t.isFull,
-		reclaims: reclaims, restrictions: &r.state.restrictions, restores: t.restores, early: early,
+		reclaims: reclaims, restrictions: &r.state.restrictions, restores: t.restores, early: early, prefixes: t.prefixes,
 	}
 	t.noWait = &noWaitChecker{
-		env: env, locks: locks, replier: t.replier, grantFreeKeys: t.acquirer.grantFreeKeys, isServing: r.isServing,
+		env: env, locks: locks, replier: t.replier, prefixes: t.prefixes, grantFreeKeys: t.acquirer.retryKeys, isServing: r.isServing,
 		byTxn: map[model.TxnID]*deferredRequest{},
 	}
 	t.acquirer.noWait = t.noWait

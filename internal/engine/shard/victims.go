@@ -60,10 +60,19 @@ func (k *victimKeeper) proposeFence(txn *transaction, done func()) {
 // returnLastGrants releases the last grants of the unpinned txn while isReturned accepts them. A late fence of an earlier
 // wait may list them, and is replaced: a later leader would restore them beside the prepared locks of their next holders.
 func (k *victimKeeper) returnLastGrants(txn *transaction, isReturned func(*lockRequest) bool) {
-	for len(txn.Grants) > 0 && isReturned(txn.Grants[len(txn.Grants)-1]) {
-		key := txn.Grants[len(txn.Grants)-1].GetKey()
-		k.env.recorder.append(eventlog.Record{Type: eventlog.Release, Txn: txn.ID, Subtype: eventlog.ReleaseReturned, Key: key})
+	var returnedNumber uint32
+	returnLast := func() {
+		last := txn.Grants[len(txn.Grants)-1]
+		returnedNumber = last.Number
+		k.env.recorder.append(eventlog.Record{Type: eventlog.Release, Txn: txn.ID, Subtype: eventlog.ReleaseReturned, Key: last.GetKey()})
 		k.waits.locks.ReleaseLast(txn)
+	}
+	for len(txn.Grants) > 0 && isReturned(txn.Grants[len(txn.Grants)-1]) {
+		returnLast()
+	}
+	for index := findUnneededGrant(txn, returnedNumber); index >= 0; index = findUnneededGrant(txn, returnedNumber) {
+		txn.MoveLast(index)
+		returnLast()
 	}
 	k.env.markDirty()
 	if txn.State.isFenced {

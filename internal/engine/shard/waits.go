@@ -58,7 +58,7 @@ func (m *waitManager) enqueue(txn *transaction, request *wire.LockRequest, class
 	txn.State.startWait(details)
 	wait := m.locks.Enqueue(txn, request.Keys[0], request.Mode, request.Wait.Request, class)
 	details.startTime, details.holderClass = m.env.context.Now(), findHolderClass(wait)
-	if wait.Mode == model.Increment || request.MayDowngrade() && !wait.IsUpgrade {
+	if isRowIncrement(wait) || request.MayDowngrade() && !wait.IsUpgrade {
 		addReservation(wait, request.Changes[0])
 	}
 	if request.TimeToDeadline > 0 {
@@ -146,6 +146,11 @@ func (m *waitManager) reportGrant(grant *lockRequest) {
 	m.stopTracking(grant.Txn)
 	grant.Txn.State.finishWait()
 	grant.Txn.State.request.hasQueue = grant.HasWaiters()
+	if model.IsPrefixLockKey(grant.GetKey()) { // See prefixLocker.startWait. A handover loses the range of a scan.
+		grant.Txn.State.request.grantedCount = 0
+		m.replier.sendGrant(grant.Txn, nil)
+		return
+	}
 	m.replier.sendGrant(grant.Txn, [][]byte{[]byte(grant.GetKey())})
 }
 
@@ -217,8 +222,10 @@ func (m *waitManager) withdraw(txn *transaction, outcome model.Outcome) {
 }
 
 // dropReplacedWait ends the unpinned wait of an earlier owner without a reply. The transaction continues.
-func (m *waitManager) dropReplacedWait(txn *transaction) {
-	m.env.recorder.append(eventlog.Record{Type: eventlog.Withdraw, Txn: txn.ID, Request: txn.Wait.Number, Outcome: model.OutcomeLockLost})
+func (m *waitManager) dropReplacedWait(txn *transaction) { m.dropWait(txn, model.OutcomeLockLost) }
+
+func (m *waitManager) dropWait(txn *transaction, recordedOutcome model.Outcome) {
+	m.env.recorder.append(eventlog.Record{Type: eventlog.Withdraw, Txn: txn.ID, Request: txn.Wait.Number, Outcome: recordedOutcome})
 	replaced, _ := m.detector.GetWait(txn.ID)
 	m.dequeue(txn)
 	txn.State.dropWait()

@@ -32,7 +32,7 @@ func MakeCause(waiterClass, holderClass, key string) Cause {
 		cause.Prefix = model.RequestRecordDescription
 		return cause
 	}
-	if strings.HasPrefix(key, "{") {
+	if key, _ = model.ParsePrefixLockKey(key); strings.HasPrefix(key, "{") {
 		if _, rest, isClosed := strings.Cut(key, "}"); isClosed {
 			cause.HasTag, key = true, rest
 		}

@@ -93,6 +93,8 @@ type LockRequest struct {
 	UnreadKeys KeySet
 	// Delegation, unless it is nil, applies to the only key.
 	Delegation *Delegation
+	// Scan is set exactly if the only key is that of a prefix lock. Its value is then a page; see MakePageValue.
+	Scan *Scan
 	// Modes, unless it is empty, has the mode of each key of a try, and replaces Mode.
 	Modes []model.Mode
 	// Changes has an element for each key if any is requested in model.Increment mode. Unless the request is a try, that is its only key.
@@ -152,11 +154,12 @@ func (m *LockRequest) Code(c *codec.Codec) {
 		codec.ReusedSlice(c, &m.Changes, codec.Struct)
 		codec.Int(c, &m.KeptKeyCount)
 	})
-	codec.Section(c, m.Owner != model.Owner{} || m.QueuedAt != 0 || len(m.PreviousTxns) > 0 || m.ReturnedTry != 0, func() {
+	codec.Section(c, m.Owner != model.Owner{} || m.QueuedAt != 0 || len(m.PreviousTxns) > 0 || m.ReturnedTry != 0 || m.Scan != nil, func() {
 		m.Owner.Code(c)
 		codec.Int(c, &m.QueuedAt)
 		codec.ReusedSlice(c, &m.PreviousTxns, codec.Struct)
 		codec.Int(c, &m.ReturnedTry)
+		codec.Optional(c, &m.Scan)
 	})
 }
 
@@ -171,7 +174,7 @@ func (m *LockRequest) HasIncrements() bool {
 }
 
 // LockReply grants the first len(Values) keys of a request, or refuses it. Unless
-// the request is a try or a return, a grant of no key means that its increment needs the exclusive mode.
+// the request is a try or a return, a grant of no key asks for a new request. Without a new PrefixLock, an increment then needs the exclusive mode.
 type LockReply struct {
 	Wait   model.WaitID
 	Shard  model.ShardID
@@ -195,6 +198,9 @@ type LockReply struct {
 	Blocker Blocker
 	// ConflictKey is the row that Blocker has. If it is empty, that is the first key of the request.
 	ConflictKey []byte
+	// PrefixLock, unless it is empty, is the key of the last prefix lock that the transaction has been granted on the shard, in PrefixMode. Only a grant of no key has it.
+	PrefixLock []byte
+	PrefixMode model.Mode
 }
 
 // Kind implements Message.
@@ -219,11 +225,13 @@ func (m *LockReply) Code(c *codec.Codec) {
 		codec.Int(c, &m.Dependency)
 		codec.Int(c, &m.StagedAt)
 	})
-	codec.Section(c, m.Failure != 0 || len(m.Certificate)+len(m.ConflictKey) > 0 || m.Blocker != Blocker{}, func() {
+	codec.Section(c, m.Failure != 0 || len(m.Certificate)+len(m.ConflictKey)+len(m.PrefixLock) > 0 || m.PrefixMode != 0 || m.Blocker != Blocker{}, func() {
 		codec.Int(c, &m.Failure)
 		codec.Bytes(c, &m.Certificate)
 		m.Blocker.Code(c)
 		codec.Bytes(c, &m.ConflictKey)
+		codec.Bytes(c, &m.PrefixLock)
+		codec.Int(c, &m.PrefixMode)
 	})
 }
 

@@ -25,6 +25,8 @@ type step struct {
 	// sharedKeys are the keys of an ordered or pipelined call that it does not lock in exclusive mode.
 	sharedKeys   []string
 	hasCondition bool
+	// scan is set for the scan operations. keys then has one that it covers.
+	scan *scanCall
 	// onGrant, if set, is called when the lock call has succeeded.
 	onGrant func()
 	// prefersAdds makes a pipelined call add where it could put. A history shows a repeated add, but no repeated put.
@@ -114,6 +116,8 @@ func (a *attempt) startCall() {
 	case pb.Operation_OPERATION_COMMIT_STEPS:
 		a.LockPoint = 0
 		a.preparePipelinedCall(call, current)
+	case pb.Operation_OPERATION_SCAN, pb.Operation_OPERATION_SCAN_FOR_UPDATE:
+		a.prepareScanCall(call, current)
 	case pb.Operation_OPERATION_ROLLBACK:
 		a.Finish, a.FinishTime = history.FinishRollback, a.getUnixMicroseconds()
 	default:
@@ -217,14 +221,14 @@ func (a *attempt) handleReply(received *reply) {
 		if !a.isCancelDelivered { // The grant has crossed the cancel, so the transaction is still open.
 			delete(a.attemptEndTimes, a.Txn)
 		}
+	case a.steps[0].scan != nil:
+		a.handlePage(received)
 	default:
 		a.handleGrant(received.values)
 	}
 }
 
 func (a *attempt) handleGrant(values []model.Value) {
-	a.cancelOnPreviousNodes()
-	a.cancelTimer.Stop()
 	firstIndex := len(a.Locks) - len(a.steps[0].keys)
 	for index := firstIndex; index < len(a.Locks); index++ {
 		lock := &a.Locks[index]
@@ -232,6 +236,12 @@ func (a *attempt) handleGrant(values []model.Value) {
 		lock.Value = values[index-firstIndex]
 		lock.EndTime = a.getUnixMicroseconds()
 	}
+	a.finishLockStep()
+}
+
+func (a *attempt) finishLockStep() {
+	a.cancelOnPreviousNodes()
+	a.cancelTimer.Stop()
 	onGrant := a.steps[0].onGrant
 	a.steps, a.isBusy = a.steps[1:], false
 	a.addSteps()

@@ -26,6 +26,8 @@ type reply struct {
 	txn           model.TxnID
 	age           uint64
 	values        []model.Value
+	keys          []string
+	hasMore       bool
 	holder        model.TxnID
 	certificateID string
 	cycle         []model.TxnID
@@ -37,10 +39,13 @@ func copyReply(source *pb.Reply) *reply {
 	r := &reply{
 		outcome: model.Outcome(source.GetOutcome()), txn: parseTxnID(source.GetTxnId()), age: source.GetAge(),
 		certificateID: source.GetDeadlock().GetCertificateId(), holder: parseTxnID(source.GetConflict().GetHolderTxnId()),
-		resumeState: slices.Clone(source.GetResumeState()), lockPoint: int64(source.GetLockPoint()),
+		resumeState: slices.Clone(source.GetResumeState()), lockPoint: int64(source.GetLockPoint()), hasMore: source.GetHasMore(),
 	}
 	for _, row := range source.GetRows() {
 		r.values = append(r.values, model.Value{Data: slices.Clone(row.GetValue()), Exists: row.GetExists()})
+		if len(row.GetKey()) > 0 {
+			r.keys = append(r.keys, string(row.GetKey()))
+		}
 	}
 	for _, member := range source.GetDeadlock().GetMembers() {
 		r.cycle = append(r.cycle, parseTxnID(member.GetTxnId()))

@@ -34,6 +34,8 @@ const (
 	featureIncrements feature = "increments"
 	// featureIdempotentCalls adds callers of the unary RunSteps, on rows of their own.
 	featureIdempotentCalls feature = "idempotent calls"
+	// featureScans replaces some lock calls with scans. plan.drawScans selects it.
+	featureScans feature = "scans"
 	// featureCleanStops allows the fault in which a node issues restart tokens before it exits.
 	featureCleanStops feature = "clean stops"
 )

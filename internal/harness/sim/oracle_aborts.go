@@ -123,7 +123,9 @@ func (o *lockOracle) releaseVictim(v *victim, table *trueTable) {
 func (o *lockOracle) checkRegrant(grant *lockEntry) {
 	for _, v := range o.holdingVictims {
 		if slices.ContainsFunc(v.grants,
-			func(held *lockEntry) bool { return held.lock.key == grant.lock.key && held.conflictsWith(grant) }) {
+			func(held *lockEntry) bool {
+				return held.lock.key == grant.lock.key && held.conflictsWith(grant) || held.overlapsWith(grant)
+			}) {
 			o.reportViolation(verify.P7, "key %q was granted to %s while its previous holder, victim %s, holds locks on shard %d",
 				grant.lock.key, grant.Txn, v.txn, slices.Index(o.tables, v.tables[0]))
 		}

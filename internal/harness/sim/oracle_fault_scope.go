@@ -6,6 +6,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication"
 )
 
 // trackedFault is a fault that is not planned. Without nodes, it affects all.
@@ -31,6 +32,8 @@ type faultScope struct {
 	// voters and attempts are filled at their first use.
 	voters   map[model.ShardID][]model.NodeID
 	attempts map[model.TxnID]*attempt
+	// leaderVoters has the voters that each leader now lists. It is filled with voters.
+	leaderVoters map[model.ShardID][]model.NodeID
 }
 
 func (w *world) newFaultScope(startTime time.Duration) *faultScope {
@@ -97,6 +100,9 @@ func (s *faultScope) affectsShard(shard model.ShardID) bool {
 			faultyCount++
 		}
 	}
+	if current := s.leaderVoters[shard]; len(current) == 2 && (s.faultyNodes[current[0]] || s.faultyNodes[current[1]]) { // The third is demoted.
+		return true
+	}
 	if s.plan.replicaCount == config.MaxReplicationFactor && s.replicas.absenceTimes[shard] == nil {
 		return faultyCount > 2 || faultyCount > 0 && wasLeaderless
 	}
@@ -106,10 +112,13 @@ func (s *faultScope) affectsShard(shard model.ShardID) bool {
 // listVoters returns the nodes that a table record of shard has listed as voters, or that a replica now lists.
 func (s *faultScope) listVoters(shard model.ShardID) []model.NodeID {
 	if s.voters == nil {
-		s.voters = map[model.ShardID][]model.NodeID{}
+		s.voters, s.leaderVoters = map[model.ShardID][]model.NodeID{}, map[model.ShardID][]model.NodeID{}
 		for l := range s.listLoops {
 			for _, status := range l.engine.Replication().GetReplicaStatuses() {
 				s.voters[status.Shard] = append(s.voters[status.Shard], status.Voters...)
+				if status.Role == replication.RoleLeader && s.locks.tables[status.Shard].leader == l.sink {
+					s.leaderVoters[status.Shard] = status.Voters
+				}
 			}
 		}
 	}

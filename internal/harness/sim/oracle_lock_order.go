@@ -25,7 +25,7 @@ func (o *lockOracle) checkLockOrder(record *eventlog.Record) {
 	allowedModes := attempts[index].listLocksBefore(record.Key, record.Mode)
 	for _, table := range o.tables {
 		for _, grant := range table.grants[record.Txn] {
-			if allowed := allowedModes[grant.lock.key]; allowed != grant.mode && allowed != model.Exclusive {
+			if allowed := allowedModes[grant.lock.key]; allowed != grant.mode && allowed != model.Exclusive && !model.IsPrefixLockKey(grant.lock.key) {
 				o.reportViolation(verify.P9, "%s waits for key %q while it holds the later key %q (%s)", record.Txn, record.Key, grant.lock.key, grant.mode)
 			}
 		}

@@ -25,7 +25,8 @@ type lockOracle struct {
 	// lostReaders have read a staged commit that was then lost, possibly through a fault of another shard.
 	lostReaders map[model.TxnID]bool
 	// entryCount is the last lockEntry.sequence.
-	entryCount uint64
+	entryCount     uint64
+	hasPrefixLocks bool
 }
 
 // restatement is a run of Carried records, which must list exactly the entries of table.
@@ -38,7 +39,7 @@ type restatement struct {
 func newLockOracle(w *world) *lockOracle {
 	o := &lockOracle{world: w, victims: map[model.TxnID]*victim{}, preparedTxns: map[model.TxnID]bool{}, probes: waitgraph.ProbeLog{}}
 	o.lostReaders = map[model.TxnID]bool{}
-	o.reclaims = reclaimOracle{grantsByKey: map[string][]lockEntry{}, validatedTxns: map[model.TxnID]bool{}}
+	o.reclaims = reclaimOracle{grantsByKey: map[string][]*lockEntry{}, validatedTxns: map[model.TxnID]bool{}}
 	for range w.plan.shardCount {
 		table := &trueTable{}
 		table.removeAllEntries()
@@ -54,6 +55,7 @@ func (o *lockOracle) observeRecord(sink *eventSink, record *eventlog.Record) {
 	if !record.Carried || record.Type == eventlog.TableOpen {
 		o.finishRestatement()
 	}
+	o.countPrefixRecord(o.tables[record.Shard], record)
 	switch table := o.tables[record.Shard]; {
 	case record.Type == eventlog.Certify:
 	case record.Type == eventlog.TableOpen:
@@ -159,12 +161,15 @@ func (o *lockOracle) applyGrant(table *trueTable, record *eventlog.Record) {
 		o.reportViolation(verify.P6, "key %q was granted to %s while %s holds it",
 			record.Key, record.Txn, grant.lock.holders[index].Txn)
 	}
+	o.checkOverlaps(table, grant)
 	if !record.Carried {
 		o.checkRegrant(grant)
 		o.checkPassing(grant, record)
 		o.costs.observeGrant()
 	}
-	table.removeWait(record.Txn)
+	if record.Subtype != eventlog.GrantImplied {
+		table.removeWait(record.Txn)
+	}
 	table.addGrant(grant)
 }
 

@@ -93,7 +93,7 @@ func (o *rowOracle) observeRecord(sink *eventSink, record *eventlog.Record) {
 	if record.Type == eventlog.TableOpen {
 		o.sinkEpochs[sinkShard{sink, record.Shard}] = record.Epoch
 	}
-	if record.Type == eventlog.Grant && !record.Carried && !record.IsReclaim() {
+	if record.Type == eventlog.Grant && !record.Carried && !record.IsReclaim() && record.Subtype != eventlog.GrantImplied {
 		o.grantEpochs[epochGrant{record.Txn, strings.Clone(record.Key), epoch}] = true
 		o.lastGrants[record.Txn] = o.nextInstant()
 		if id := (shardTxn{record.Shard, record.Txn}); record.Mode == model.Increment {

@@ -108,6 +108,11 @@ func (a *attempt) subtractDelta(key string, sum model.Value) (operand model.Valu
 // convertToPipelined merges some last lock steps, or all, with the commit that follows them.
 func (c *client) convertToPipelined(steps []step) []step {
 	firstIndex := c.random.IntN(2) * c.random.IntN(len(steps)-1)
+	for index := range steps {
+		if steps[index].scan != nil {
+			firstIndex = max(firstIndex, index+1)
+		}
+	}
 	merged := steps[firstIndex]
 	merged.operation, merged.keys, merged.hasCondition = pb.Operation_OPERATION_COMMIT_STEPS, nil, c.random.drawBool(15)
 	merged.namesPrimary = c.random.drawBool(50)

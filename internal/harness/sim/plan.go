@@ -67,7 +67,7 @@ type workloadPlan struct {
 
 	sharedPercent, upgradePercent, multiKeyPercent int
 	timeoutPercent, cancelPercent, noWaitPercent   int
-	pipelinePercent                                int
+	pipelinePercent, scanPercent                   int
 	rollbackPercent, priorityPercent               int
 	deletePercent, largeValuePercent               int
 	operatorCancelPercent, openLookupPercent       int
@@ -132,6 +132,7 @@ func drawPlan(random randomSource) plan {
 		p.zones = []string{"a", "b", "c"}
 	}
 	p.drawMembership(newRandomSource(uint64(p.duration)))
+	p.drawScans(newRandomSource(uint64(p.duration) + 1))
 	if p.features.contains(featureSnapshots) {
 		p.snapshotInterval = random.drawLogUniform(30*time.Millisecond, 300*time.Millisecond)
 	}

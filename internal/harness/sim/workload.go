@@ -31,6 +31,11 @@ func (w *world) startWorkload(endTime time.Duration) {
 	}
 	copy(keys[:workload.keyCount/2], slices.Sorted(maps.Keys(w.rows.versions))) // These are the rows of a restore.
 	w.startSnapshots(keys, endTime)
+	if workload.scanPercent > 0 { // A scan also reads the keys that are written later.
+		for _, key := range keys {
+			w.rows.addKey(key)
+		}
+	}
 	ringKeys := keys[workload.keyCount:]
 	for index, key := range ringKeys {
 		(&client{w, workload, endTime, []string{key, ringKeys[(index+1)%len(ringKeys)]}, true}).scheduleTransaction()
@@ -102,7 +107,7 @@ func (c *client) drawSteps() []step {
 	if c.hasSlowHolders && c.random.IntN(transactionsPerSlowHolder) == 0 {
 		last.delay = c.random.drawLogUniform(time.Second, c.cluster.Timers.Session+time.Second)
 	}
-	if last.operation == pb.Operation_OPERATION_COMMIT && len(steps) > 0 && c.random.drawBool(c.pipelinePercent) {
+	if last.operation == pb.Operation_OPERATION_COMMIT && len(steps) > 0 && steps[len(steps)-1].scan == nil && c.random.drawBool(c.pipelinePercent) {
 		return c.convertToPipelined(append(steps, last))
 	}
 	return append(steps, last)
@@ -132,6 +137,9 @@ func (c *client) drawLockStep(earlier []step) step {
 		next.cancelDelay = c.drawRacingDelay()
 	}
 	next.noWait = c.random.drawBool(c.noWaitPercent)
+	if c.scanPercent > 0 && c.random.drawBool(c.scanPercent) {
+		return c.convertToScan(next)
+	}
 	return next
 }
 

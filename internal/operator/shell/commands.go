@@ -42,7 +42,7 @@ func listCommands() []command {
 		{"expect-exists", "KEY", 1, 1, (*Shell).runExpectExists, "fail unless the row exists, with any value"},
 		{"pipeline", "", 0, 0, (*Shell).runPipeline, "queue the next commands, and send them with commit in one call"},
 		{"snapshot", "[PREFIX]", 0, 1, (*Shell).runSnapshot, "start a read-only transaction, in which get and scan take no locks"},
-		{"scan", "[PREFIX [LIMIT [AFTER]]]", 0, 3, (*Shell).runScan, "list rows in key order, from a snapshot"},
+		{"scan", "[PREFIX [LIMIT [AFTER]]]", 0, 3, (*Shell).runScan, "list rows in key order, from a snapshot; after begin, lock the {tag}PREFIX"},
 		{"commit", "", 0, 0, (*Shell).runCommit, "apply the writes and release the locks"},
 		{"rollback", "", 0, 0, (*Shell).runRollback, "discard the writes and release the locks"},
 		{"timeout", "DURATION|nowait|none", 1, 1, (*Shell).runTimeout, "limit the lock waits of later commands"},

@@ -32,14 +32,17 @@ func (s *Shell) endSnapshot() bool {
 }
 
 func (s *Shell) runScan(ctx context.Context, arguments []string) (err error) {
-	if s.txn != nil {
-		return fmt.Errorf("%w: scan takes no locks, so it cannot be part of a transaction; use snapshot", ErrInvalidCommand)
+	if s.isPipelining {
+		return fmt.Errorf("%w: scan cannot be part of a pipeline; run it before that", ErrInvalidCommand)
 	}
 	words := []string{"", strconv.Itoa(math.MaxInt), ""}
 	copy(words, arguments)
 	limit, err := strconv.Atoi(words[1])
 	if err != nil || limit < 1 {
 		return fmt.Errorf("%w: LIMIT is %.40q, expected a positive integer", ErrInvalidCommand, words[1])
+	}
+	if s.txn != nil {
+		return s.scanInTransaction(ctx, words[0], words[2], limit)
 	}
 	if s.snapshot == nil {
 		if s.snapshot, err = s.store.BeginSnapshot(ctx, client.SnapshotOptions{Prefix: words[0]}); err != nil {
@@ -48,7 +51,9 @@ func (s *Shell) runScan(ctx context.Context, arguments []string) (err error) {
 		defer s.endSnapshot()
 	}
 	if len(arguments) > 1 {
-		return s.printPage(ctx, words[0], words[2], limit)
+		rows, hasMore, err := s.snapshot.ScanPage(ctx, words[0], words[2], limit)
+		s.printPage(words[0], limit, rows, hasMore)
+		return err
 	}
 	for row, err := range s.snapshot.Scan(ctx, words[0]) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
@@ -59,13 +64,21 @@ func (s *Shell) runScan(ctx context.Context, arguments []string) (err error) {
 	return nil
 }
 
-func (s *Shell) printPage(ctx context.Context, prefix, startAfter string, limit int) error {
-	rows, hasMore, err := s.snapshot.ScanPage(ctx, prefix, startAfter, limit)
+func (s *Shell) scanInTransaction(ctx context.Context, prefix, startAfter string, limit int) error {
+	scan := client.ScanOptions{Limit: min(limit, math.MaxInt-1) + 1} // The last row only shows that more follow.
+	if startAfter != "" {
+		scan.Start = startAfter + "\x00"
+	}
+	rows, err := s.txn.Scan(ctx, prefix, scan, s.lockOption)
+	s.printPage(prefix, limit, rows[:min(len(rows), limit)], len(rows) > limit)
+	return err
+}
+
+func (s *Shell) printPage(prefix string, limit int, rows []client.KeyValue, hasMore bool) {
 	for _, row := range rows {
 		s.printRow(row.Key, row.Value)
 	}
 	if hasMore {
 		fmt.Fprintf(s.output, "more rows follow: scan %q %d %q\n", prefix, limit, rows[len(rows)-1].Key)
 	}
-	return err
 }

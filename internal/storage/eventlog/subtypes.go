@@ -23,22 +23,25 @@ const (
 	// GrantPassing means that a queued shared request passes exclusive ones, which a slow holder blocks anyway.
 	// A request that passes without a wait has no subtype.
 	GrantPassing
+	// GrantImplied means that a scan has given its prefix lock to the holder of a covered row, without a request of that transaction.
+	GrantImplied
 )
 
 var subtypeNames = [...]string{
 	ReleaseValidated: "VALIDATED", ReleaseProposed: "PROPOSED", ReleaseReturned: "RETURNED",
 	TableCloseHandedOver: "HANDED_OVER", GrantReclaimed: "RECLAIMED", CancelLostRead: "LOST_READ", GrantPassing: "PASSING",
+	GrantImplied: "IMPLIED",
 }
 
 // A segment has one result code per record. It is the Outcome, or one of these, which no Outcome of that Type uses.
 var subtypeCodes = [...]uint8{
 	ReleaseValidated: 0, ReleaseProposed: 10, ReleaseReturned: 32,
-	TableCloseHandedOver: 0, GrantReclaimed: 1, CancelLostRead: 8, GrantPassing: 2,
+	TableCloseHandedOver: 0, GrantReclaimed: 1, CancelLostRead: 8, GrantPassing: 2, GrantImplied: 3,
 }
 
 var storedSubtypes = [typeMask + 2][]Subtype{
 	Release: {ReleaseValidated, ReleaseProposed, ReleaseReturned}, TableClose: {TableCloseHandedOver},
-	Grant: {GrantReclaimed, GrantPassing}, Cancel: {CancelLostRead},
+	Grant: {GrantReclaimed, GrantPassing, GrantImplied}, Cancel: {CancelLostRead},
 }
 
 func (r *Record) encodeResult() uint8 {

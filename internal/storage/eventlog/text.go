@@ -42,6 +42,9 @@ func (r *Record) String() string {
 	if r.Subtype == GrantPassing {
 		text += " passing"
 	}
+	if r.Subtype == GrantImplied {
+		text += " implied"
+	}
 	if r.Since != 0 {
 		text += fmt.Sprintf(" since=%d", r.Since)
 	}
@@ -55,7 +58,7 @@ func (r *Record) formatFields() string {
 		return fmt.Sprintf("txn=%s lost_writer=%s shards=%v", r.Txn, r.Holder, r.Shards)
 	}
 	if r.Subtype == ReleaseReturned {
-		return fmt.Sprintf("txn=%s key=%q outcome=%s", r.Txn, r.Key, r.formatResult())
+		return fmt.Sprintf("txn=%s key=%q outcome=%s", r.Txn, model.DescribeKey(r.Key), r.formatResult())
 	}
 	if r.IsConfirmedCancel() {
 		return fmt.Sprintf("txn=%s outcome=%s", r.Txn, r.Outcome)
@@ -66,9 +69,9 @@ func (r *Record) formatFields() string {
 	case TableClose:
 		return fmt.Sprintf("term=%d epoch=%d voters=%v outcome=%s", r.Term, r.Epoch, r.Voters, r.formatResult())
 	case Wait:
-		return fmt.Sprintf("%s key=%q mode=%s priority=%d age=%d", request, r.Key, r.Mode, r.Priority, r.Age)
+		return fmt.Sprintf("%s key=%q mode=%s priority=%d age=%d", request, model.DescribeKey(r.Key), r.Mode, r.Priority, r.Age)
 	case Grant:
-		return fmt.Sprintf("%s key=%q mode=%s", request, r.Key, r.Mode)
+		return fmt.Sprintf("%s key=%q mode=%s", request, model.DescribeKey(r.Key), r.Mode)
 	case Withdraw:
 		return fmt.Sprintf("%s outcome=%s", request, r.formatResult())
 	case Release:
@@ -99,7 +102,7 @@ func (r *Record) formatFields() string {
 func (r *Record) formatEdges() (edges []string) {
 	for _, edge := range r.Certificate.Edges {
 		edges = append(edges, fmt.Sprintf("{txn=%s request=%d shard=%d key=%q wait=%s@%d grant=%s@%d}", edge.Waiter.Txn,
-			edge.Waiter.Request, edge.Shard, edge.Key, edge.WaitMode, edge.WaitedAt, edge.GrantMode, edge.GrantedAt))
+			edge.Waiter.Request, edge.Shard, model.DescribeKey(edge.Key), edge.WaitMode, edge.WaitedAt, edge.GrantMode, edge.GrantedAt))
 	}
 	return edges
 }

@@ -19,11 +19,22 @@ func (r *replica) OpenRowView() storage.RowView { return &rowView{replica: r, co
 func (v *rowView) Write(key []byte, value model.Value) { v.content.writeRow(key, value) }
 
 func (v *rowView) ReadRanges(ranges []storage.KeyRange, limit storage.PageLimit, done func(storage.RowPage, error)) {
+	v.readRows(ranges, false, limit, done)
+}
+
+func (v *rowView) ReadDescending(keys storage.KeyRange, limit storage.PageLimit, done func(storage.RowPage, error)) {
+	v.readRows([]storage.KeyRange{keys}, true, limit, done)
+}
+
+func (v *rowView) readRows(ranges []storage.KeyRange, isDescending bool, limit storage.PageLimit, done func(storage.RowPage, error)) {
 	if v.content.rows == nil {
 		panic("row view read after Close")
 	}
 	var page storage.RowPage
 	sortedKeys, found := slices.Sorted(maps.Keys(v.content.rows)), v.replica.getDefects()
+	if isDescending {
+		slices.Reverse(sortedKeys)
+	}
 	for _, keys := range ranges {
 		isInRange := func(key string) bool { return keys.Contains([]byte(key)) }
 		if found != nil && slices.ContainsFunc(found.rowKeys, isInRange) {

@@ -76,10 +76,15 @@ func (v *rowView) Write(key []byte, value model.Value) {
 }
 
 func (v *rowView) ReadRanges(ranges []storage.KeyRange, limit storage.PageLimit, done func(storage.RowPage, error)) {
+	v.runRead(func() (storage.RowPage, error) { return v.readPage(ranges, limit) }, done)
+}
+
+// runRead calls read outside the event loop.
+func (v *rowView) runRead(read func() (storage.RowPage, error), done func(storage.RowPage, error)) {
 	var page storage.RowPage
 	v.referenceCount++
 	v.replica.runScan(func() (err error) {
-		page, err = v.readPage(ranges, limit)
+		page, err = read()
 		return err
 	}, func(err error) {
 		v.Close()
@@ -235,13 +240,17 @@ type dirtyCursor struct {
 }
 
 func (c *dirtyCursor) seekRange(keys storage.KeyRange) {
+	c.selectRange(keys)
+	c.advance()
+}
+
+func (c *dirtyCursor) selectRange(keys storage.KeyRange) {
 	c.remaining = c.remaining[:0]
 	for _, run := range c.runs {
 		entries, items := run.entries, run.items
 		c.remaining = append(c.remaining, items[entries.findItem(items, keys.Start):entries.findItem(items, keys.End)])
 	}
 	c.key = nil
-	c.advance()
 }
 
 func (c *dirtyCursor) advance() {

@@ -127,7 +127,9 @@ func (p *shardPartition) getLock(table *lockTable, e *event) *rowLock {
 		lock.key = e.key
 		lock.rowHash = e.rowHash
 		lock.holders = lock.holderStorage[:0]
-		table.locks[e.rowHash] = lock
+		if table.locks[e.rowHash] = lock; model.IsPrefixLockKey(e.key) {
+			table.prefixLocks[e.rowHash] = lock
+		}
 	}
 	return lock
 }
@@ -135,6 +137,7 @@ func (p *shardPartition) getLock(table *lockTable, e *event) *rowLock {
 func (p *shardPartition) freeLockIfUnused(table *lockTable, lock *rowLock) {
 	if len(lock.holders) == 0 && lock.waiterCount == 0 {
 		delete(table.locks, lock.rowHash)
+		delete(table.prefixLocks, lock.rowHash)
 		lock.key = ""
 		p.freeLocks = append(p.freeLocks, lock)
 	}
@@ -243,6 +246,7 @@ func (p *shardPartition) applyGrant(entry *txnEntry, e *event) {
 	g.lockRequest = e.getLockRequest()
 	p.startHold(g, e)
 	p.checkConflicts(g, e)
+	p.checkOverlaps(table, g, e)
 	if e.isCarried {
 		p.checkRestatement(entry, e)
 		return

@@ -23,6 +23,10 @@ func (p *shardPartition) checkReclaim(table *lockTable, e *event) {
 	case table.earlyGrants == nil:
 	case e.Time > table.opened.Time+maxReclaimDelay:
 		table.earlyGrants = nil
+	case !e.isReclaim() && model.IsPrefixLockKey(e.key) && (mode == 0 || mode == e.mode):
+		table.earlyGrants[e.rowHash] = e.mode
+	case !e.isReclaim() && model.IsPrefixLockKey(e.key):
+		table.earlyGrants[e.rowHash] = model.Exclusive
 	case !e.isReclaim() && e.mode == model.Shared:
 		table.earlyGrants[e.rowHash] = cmp.Or(mode, e.mode)
 	case !e.isReclaim(): // A new increment was tested without the reclaimed ones.

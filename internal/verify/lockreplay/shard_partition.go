@@ -56,6 +56,8 @@ type lockTable struct {
 	// superseded is the TableOpen of the next epoch.
 	superseded source.Instant
 	locks      map[uint64]*rowLock // by rowHash
+	// prefixLocks has those of locks that belong to a prefix.
+	prefixLocks map[uint64]*rowLock
 	// earlyGrants has the strongest mode granted for each rowHash, until maxReclaimDelay after a failover.
 	earlyGrants map[uint64]model.Mode
 	// lastChange is the latest record of a transaction that was not Carried.
@@ -180,7 +182,7 @@ func (p *shardPartition) openTable(e *event) {
 	if index < 0 {
 		index = len(shard.tables)
 		shard.tables = append(shard.tables,
-			&lockTable{vertex: &tableVertex{TableID: id}, opened: e.Instant, locks: make(map[uint64]*rowLock)})
+			&lockTable{vertex: &tableVertex{TableID: id}, opened: e.Instant, locks: map[uint64]*rowLock{}, prefixLocks: map[uint64]*rowLock{}})
 	}
 	table := shard.tables[index]
 	table.owner, table.generation = e.Stream, table.generation+1

@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"math"
+	"strings"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/storage"
+)
+
+func isWellFormedScan(request *wire.LockRequest) bool {
+	prefix, isPrefixLock := model.ParsePrefixLockKey(request.Keys[0])
+	return isPrefixLock && len(request.Keys) == 1 && request.Action == wire.ActionAcquire && request.Mode != model.Increment &&
+		request.Scan.MaxRows > 0 && request.Scan.MaxRows <= model.MaxScanPageRows &&
+		model.CheckScan(string(prefix), request.Scan.Start, request.Scan.End) == nil
+}
+
+// prepareScan reports whether txn can make request now. Otherwise its coordinator repeats that when a pin has ended.
+func (a *lockAcquirer) prepareScan(txn *transaction, request *wire.LockRequest) (isReady bool) {
+	lockKey := viewKey(request.Keys[0])
+	if pinned := a.prefixes.findPinnedWriter(lockKey); pinned != nil {
+		a.repeatWhenUnpinned(pinned.ID, txn, request)
+		return false
+	}
+	a.prefixes.activatePrefix(lockKey)
+	return true
+}
+
+// retryKeys is grantFreeKeys for a deferred request. That is in no queue, so the prefix of a scan may have become inactive.
+func (a *lockAcquirer) retryKeys(txn *transaction, request *wire.LockRequest) bool {
+	if lockKey := viewKey(request.Keys[0]); model.IsPrefixLockKey(lockKey) {
+		if a.prefixes.findPinnedWriter(lockKey) != nil {
+			return false
+		}
+		a.prefixes.activatePrefix(lockKey)
+	}
+	return a.grantFreeKeys(txn, request)
+}
+
+// findUnappliedWrite returns the least key under the prefix lock lockKey whose last write is not in the rows yet, or "". Its writer has
+// released its locks early, or has committed a prepared increment. No further one can arise while a scan holds the lock.
+func (r *lockReplier) findUnappliedWrite(lockKey string) (leastKey string) {
+	if seededbug.IsActive(seededbug.ScanBeforeApply) {
+		return ""
+	}
+	prefix, _ := model.ParsePrefixLockKey(lockKey)
+	compareKey := func(key string) {
+		if strings.HasPrefix(key, prefix) && (leastKey == "" || key < leastKey) {
+			leastKey = key
+		}
+	}
+	for key := range r.stager.writes {
+		compareKey(key)
+	}
+	for key := range r.commits.writes {
+		compareKey(key)
+	}
+	for _, sum := range r.sums.proposed {
+		compareKey(sum.reservation.GetKey())
+	}
+	return leastKey
+}
+
+// readPage passes done the page of scan under the prefix lock lockKey.
+func (r *lockReplier) readPage(lockKey string, scan *wire.Scan, done func(model.Value, error)) {
+	prefix, _ := model.ParsePrefixLockKey(lockKey)
+	keys := storage.KeyRange{Start: []byte(max(scan.Start, prefix)), End: []byte(scan.End)}
+	if scan.End == "" {
+		keys.End = computePrefixEnd(prefix)
+	}
+	limit := storage.PageLimit{RowCount: scan.MaxRows, ByteCount: model.MaxScanPageBytes}
+	finishPage := func(page storage.RowPage, err error) { done(wire.MakePageValue(page.Rows, page.HasMore), err) }
+	view := r.rows.OpenRowView()
+	defer view.Close()
+	if scan.IsDescending {
+		view.ReadDescending(keys, limit, finishPage)
+	} else {
+		view.ReadRanges([]storage.KeyRange{keys}, limit, finishPage)
+	}
+}
+
+// computePrefixEnd returns the least key that follows all with prefix, which starts with a {tag}.
+func computePrefixEnd(prefix string) []byte {
+	end := []byte(prefix)
+	for end[len(end)-1] == math.MaxUint8 {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
