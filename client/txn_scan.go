@@ -106,9 +106,9 @@ func (t *Txn) listScannedWrites(prefix string, scan *ScanOptions) (puts []KeyVal
 	return puts, writeCount
 }
 
-// mergeRows requires that stored has all rows of the range, or at least Limit.
-func (s *ScanOptions) mergeRows(stored, puts []KeyValue) []KeyValue {
-	rows := append(stored, puts...)
+// mergeRows requires that rows has all stored rows of the range, or at least Limit.
+func (s *ScanOptions) mergeRows(rows, puts []KeyValue) []KeyValue {
+	rows = append(rows, puts...)
 	if len(puts) > 0 {
 		slices.SortFunc(rows, func(left, right KeyValue) int {
 			if s.Descending {

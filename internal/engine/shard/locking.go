@@ -113,7 +113,7 @@ func (a *lockAcquirer) handleFirstRequestOfOwner(txn *transaction, request *wire
 		a.replier.sendRefusal(request.Wait, request.Owner, model.OutcomeLockLost)
 		return
 	}
-	a.waits.probeOwner(txn) // A grant of the replaced wait carried a floor.
+	a.waits.probeOwner(txn)        // A grant of the replaced wait carried a floor.
 	if holdsOnlyPrefixLocks(txn) { // The new owner may not know of them, and must list this shard before it waits (P7).
 		txn.State.startRequest(request.Wait.Request)
 		a.replier.sendGrant(txn, nil)
