@@ -75,13 +75,13 @@ func (t *AsyncTxn) GetResumeNode() int { return int(t.attempt.resumeNode) }
 // The values are committed ones, unless TxnOptions.AcceptProvisional is set.
 func (t *AsyncTxn) Lock(keys []string, mode LockMode, option LockOption) {
 	t.attempt.options.setDefaultClass()
-	t.runCall(checkKeys(keys), func() { t.attempt.startLock(newLockRequest(keys, mode), keys[0], option) })
+	t.runCall(cmp.Or(checkKeys(keys), option.checkBlocking()), func() { t.attempt.startLock(newLockRequest(keys, mode), keys[0], option) })
 }
 
 // LockInOrder is Lock with one mode for each key. It acquires the locks in the order of keys.
 func (t *AsyncTxn) LockInOrder(keys []string, modes []LockMode, option LockOption) {
 	t.attempt.options.setDefaultClass()
-	t.runCall(checkKeys(keys), func() {
+	t.runCall(cmp.Or(checkKeys(keys), option.checkBlocking()), func() {
 		request := newLockRequest(keys, Shared)
 		request.call.Operation = pb.Operation_OPERATION_LOCK_IN_ORDER
 		for _, mode := range modes {
@@ -100,7 +100,7 @@ func (t *AsyncTxn) Commit(writes []Write) {
 // CommitSteps is Txn.CommitSteps, with writes as for Commit. Its result ends the transaction.
 func (t *AsyncTxn) CommitSteps(writes []Write, steps []Step, option LockOption) {
 	t.attempt.options.setDefaultClass()
-	t.runCall(cmp.Or(t.checkWrites(writes), checkSteps(steps)), func() { t.attempt.startSteps(t.newCommitRequest(writes), steps, option) })
+	t.runCall(cmp.Or(t.checkWrites(writes), checkSteps(steps), option.checkBlocking()), func() { t.attempt.startSteps(t.newCommitRequest(writes), steps, option) })
 }
 
 // Rollback releases the locks. Its result is never an error, and does not show that the rows

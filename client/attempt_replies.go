@@ -57,7 +57,7 @@ func (a *attempt) handleLockReply(reply *pb.Reply) {
 	switch {
 	case reply == nil || reply.Outcome != pb.Outcome_OUTCOME_UNSPECIFIED || a.cancelErr != nil:
 		a.end(nil, a.convertFailure(reply))
-	case len(reply.Rows) != a.keyCount && a.awaited != pb.Operation_OPERATION_SCAN && a.awaited != pb.Operation_OPERATION_SCAN_FOR_UPDATE:
+	case len(reply.Rows) != a.keyCount && !hasKeyedRows(a.awaited):
 		a.abandon(fmt.Errorf("%w: reply has %d rows for %d keys", ErrUnavailable, len(reply.Rows), a.keyCount))
 	default:
 		a.resume.AddGrant(reply.ResumeState)

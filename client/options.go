@@ -136,8 +136,9 @@ func (o *TxnOptions) validate() error {
 
 // LockOption limits the waiting time of one call.
 type LockOption struct {
-	timeout time.Duration
-	noWait  bool
+	timeout     time.Duration
+	noWait      bool
+	skipsLocked bool
 }
 
 // WithLockTimeout ends the transaction with ErrLockTimeout if the call waits longer
@@ -149,12 +150,20 @@ func WithNoWait() LockOption { return LockOption{noWait: true} }
 
 func mergeLockOptions(options []LockOption) (merged LockOption) {
 	for _, option := range options {
-		merged = LockOption{timeout: cmp.Or(option.timeout, merged.timeout), noWait: option.noWait || merged.noWait}
+		merged = LockOption{cmp.Or(option.timeout, merged.timeout), option.noWait || merged.noWait, option.skipsLocked || merged.skipsLocked}
 	}
 	return merged
 }
 
-func (o LockOption) isLimited() bool { return o != LockOption{} }
+func (o LockOption) isLimited() bool { return o.timeout != 0 || o.noWait }
+
+// checkBlocking refuses WithSkipLocked.
+func (o LockOption) checkBlocking() error {
+	if o.skipsLocked {
+		return &LimitError{"WithSkipLocked applies only to Txn.GetManyForUpdate and Txn.ScanForUpdate"}
+	}
+	return nil
+}
 
 // getMaxWait returns the limit as a duration to which a grace period can be added without overflow.
 func (o LockOption) getMaxWait() time.Duration {

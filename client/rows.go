@@ -10,6 +10,8 @@ import (
 type Row struct {
 	Value  []byte
 	Exists bool
+	// Skipped means that WithSkipLocked has neither locked nor read the row.
+	Skipped bool
 }
 
 func (r Row) clone() Row { return Row{Value: bytes.Clone(r.Value), Exists: r.Exists} }

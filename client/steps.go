@@ -103,7 +103,7 @@ func (e *ConditionError) Unwrap() error { return ErrConditionFailed }
 // makeConditionError copies from reply, which must have a row.
 func makeConditionError(reply *pb.Reply) *ConditionError {
 	index := len(reply.Rows) - 1
-	return &ConditionError{index, Row{bytes.Clone(reply.Rows[index].Value), reply.Rows[index].Exists}, strings.Clone(reply.Detail)}
+	return &ConditionError{index, Row{Value: bytes.Clone(reply.Rows[index].Value), Exists: reply.Rows[index].Exists}, strings.Clone(reply.Detail)}
 }
 
 func checkSteps(steps []Step) error {

@@ -71,6 +71,9 @@ func (t *Txn) GetForUpdate(ctx context.Context, key string, options ...LockOptio
 // GetMany is Get for several keys in one round trip. The locks are acquired in
 // order of shard and key; the rows are returned in the order of keys.
 func (t *Txn) GetMany(ctx context.Context, keys []string, options ...LockOption) ([]Row, error) {
+	if err := mergeLockOptions(options).checkBlocking(); err != nil {
+		return nil, err
+	}
 	return t.readRows(ctx, keys, Shared, options)
 }
 
@@ -117,6 +120,9 @@ func (t *Txn) readRows(ctx context.Context, keys []string, mode LockMode, option
 		}
 	}
 	slices.Sort(missingKeys)
+	if mode == Exclusive && mergeLockOptions(options).skipsLocked {
+		return t.readUnlockedRows(ctx, keys, slices.Compact(missingKeys), options)
+	}
 	if err := t.acquireForRead(ctx, slices.Compact(missingKeys), mode, options); err != nil {
 		return nil, err
 	}
@@ -179,6 +185,9 @@ func (t *Txn) holdRow(ctx context.Context, key string, mode LockMode, options []
 
 // acquireLocks makes one lock call for distinct, valid keys, and adds their rows to t.held.
 func (t *Txn) acquireLocks(ctx context.Context, keys []string, mode LockMode, options []LockOption) error {
+	if err := mergeLockOptions(options).checkBlocking(); err != nil {
+		return err
+	}
 	if mode == Exclusive {
 		t.held.markUpgrades(keys)
 		for _, key := range keys {

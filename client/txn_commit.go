@@ -72,7 +72,9 @@ func (c *Client) RunSteps(ctx context.Context, options TxnOptions, steps ...Step
 // Rows are locked in the order of their first steps. Write the busiest row in the last step: it is then locked for
 // microseconds. In another step it is locked for a round trip, once the Client has seen that it is contended.
 func (t *Txn) CommitSteps(ctx context.Context, steps []Step, options ...LockOption) (rows []Row, err error) {
-	if err := cmp.Or(t.checkOpen(ctx), t.attempt.options.validate(), checkSteps(steps), checkStepTotals(steps, &t.held, t.lockCount, t.writeBytes)); err != nil {
+	if err := cmp.Or(
+		t.checkOpen(ctx), t.attempt.options.validate(), mergeLockOptions(options).checkBlocking(), checkSteps(steps), checkStepTotals(steps, &t.held, t.lockCount, t.writeBytes),
+	); err != nil {
 		return nil, err
 	}
 	for index := range steps {

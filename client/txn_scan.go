@@ -27,6 +27,9 @@ type ScanOptions struct {
 // and has at most MaxScanPrefixBytes. Until the transaction ends, no other inserts, changes or deletes a row under the
 // whole prefix, whatever scan selects. It first waits for those that hold such a row for a write.
 func (t *Txn) Scan(ctx context.Context, prefix string, scan ScanOptions, options ...LockOption) ([]KeyValue, error) {
+	if err := mergeLockOptions(options).checkBlocking(); err != nil {
+		return nil, err
+	}
 	if len(t.exclusiveKeys) > 0 && t.exclusiveKeys[model.MakePrefixLockKey(prefix)] {
 		return t.ScanForUpdate(ctx, prefix, scan, options...)
 	}
@@ -40,6 +43,9 @@ func (t *Txn) Scan(ctx context.Context, prefix string, scan ScanOptions, options
 // ScanForUpdate is Scan that also excludes other scans of the same prefix. Use it before a write under
 // the prefix: two transactions that both Scan and then write deadlock. It blocks no Get, and locks no row.
 func (t *Txn) ScanForUpdate(ctx context.Context, prefix string, scan ScanOptions, options ...LockOption) ([]KeyValue, error) {
+	if mergeLockOptions(options).skipsLocked {
+		return t.scanUnlockedRows(ctx, prefix, scan, options)
+	}
 	return t.scanPrefix(ctx, pb.Operation_OPERATION_SCAN_FOR_UPDATE, prefix, scan, options)
 }
 
@@ -123,18 +129,20 @@ func (s *ScanOptions) mergeRows(rows, puts []KeyValue) []KeyValue {
 func (t *Txn) readScanPage(
 	ctx context.Context, operation pb.Operation, prefix string, scan *ScanOptions, options []LockOption,
 ) (page []KeyValue, hasMore bool, err error) {
-	rows, err := t.runLockCall(ctx, 1, prefix, options, func() *request {
-		request := newRequest(operation)
-		request.call.Keys = append(request.call.Keys, request.copyKey(prefix))
-		request.call.Scan = &pb.ScanRange{
-			Start: request.copyKey(scan.Start), End: request.copyKey(scan.End), MaxRows: uint32(scan.Limit), Descending: scan.Descending,
-		}
-		return request
-	})
+	rows, err := t.runLockCall(ctx, 1, prefix, options, func() *request { return newScanRequest(operation, prefix, scan) })
 	if err != nil {
 		return nil, false, err
 	}
 	return copyPage(t.result.keys, rows), t.attempt.hasMoreRows && len(rows) > 0, nil
+}
+
+func newScanRequest(operation pb.Operation, prefix string, scan *ScanOptions) *request {
+	request := newRequest(operation)
+	request.call.Keys = append(request.call.Keys, request.copyKey(prefix))
+	request.call.Scan = &pb.ScanRange{
+		Start: request.copyKey(scan.Start), End: request.copyKey(scan.End), MaxRows: uint32(scan.Limit), Descending: scan.Descending,
+	}
+	return request
 }
 
 // copyPage makes one allocation for all keys, and one for all values.
@@ -163,4 +171,9 @@ func (t *Txn) markPrefixUpgrades(key string) {
 		}
 		t.exclusiveKeys[model.MakePrefixLockKey(prefix)] = true
 	}
+}
+
+// hasKeyedRows reports whether the reply to operation has any number of rows, each with its key.
+func hasKeyedRows(operation pb.Operation) bool {
+	return operation >= pb.Operation_OPERATION_SCAN && operation <= pb.Operation_OPERATION_SCAN_SKIPPING
 }

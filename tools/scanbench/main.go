@@ -22,7 +22,7 @@ type load struct {
 	name string
 }
 
-var modes = map[string]func(*load, context.Context) error{"pages": (*load).timePages, "phantoms": (*load).checkPhantoms}
+var modes = map[string]func(*load, context.Context) error{"pages": (*load).timePages, "queue": (*load).timeQueues, "phantoms": (*load).checkPhantoms}
 
 // runWorkers repeats step on workerCount goroutines until duration has passed, or step has failed.
 func runWorkers(workerCount int, duration time.Duration, step func(worker int) error) error {
@@ -71,7 +71,7 @@ func runMode(ctx context.Context, configPath, mode string, l *load) (err error) 
 func main() {
 	l := &load{name: time.Now().Format("150405")}
 	configPath := flag.String("config", "cluster.yaml", "path of cluster.yaml")
-	mode := flag.String("mode", "pages", "pages times scans against point reads; phantoms checks invariants")
+	mode := flag.String("mode", "pages", "pages times scans against point reads; queue times one work queue against one for each worker; phantoms checks invariants")
 	flag.IntVar(&l.workerCount, "workers", 16, "number of concurrent transactions, at least 1")
 	flag.DurationVar(&l.duration, "duration", 2*time.Second, "duration of each case")
 	flag.Parse()

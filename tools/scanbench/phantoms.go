@@ -27,7 +27,7 @@ func (l *load) formatCountKey(group int) string { return fmt.Sprintf("counts/%s/
 // checkPhantoms fails if a committed scan disagrees with the count of its group. Transactions use two groups in any order, and so deadlock.
 func (l *load) checkPhantoms(ctx context.Context) error {
 	var commitCount, attemptCount, faultCount atomic.Int64
-	bodies := []func(context.Context, *client.Txn) error{l.changeOccupancy, l.moveSlots, l.auditGroups}
+	bodies := []func(context.Context, *client.Txn) error{l.changeOccupancy, l.moveSlots, l.auditGroups, l.moveFreeSlot}
 	err := runWorkers(l.workerCount, l.duration, func(int) error {
 		body := bodies[rand.IntN(len(bodies))]
 		err := l.store.RunTransaction(ctx, client.TxnOptions{Label: "scanbench"}, func(txn *client.Txn) error {
@@ -86,6 +86,21 @@ func (l *load) moveSlots(ctx context.Context, txn *client.Txn) error {
 		}
 	}
 	return nil
+}
+
+// moveFreeSlot is moveSlots with the rows that nobody holds.
+func (l *load) moveFreeSlot(ctx context.Context, txn *client.Txn) error {
+	prefix := l.formatSlotPrefix(rand.IntN(groupCount))
+	sources, err := txn.ScanForUpdate(ctx, prefix, client.ScanOptions{Limit: 1}, client.WithSkipLocked())
+	if err != nil || len(sources) == 0 {
+		return err
+	}
+	key := formatKey(prefix, rand.IntN(slotCount))
+	targets, err := txn.GetManyForUpdate(ctx, []string{key, l.formatCountKey(rand.IntN(groupCount))}, client.WithSkipLocked())
+	if err != nil || targets[0].Skipped || targets[0].Exists {
+		return err
+	}
+	return errors.Join(txn.Delete(ctx, sources[0].Key), txn.Put(ctx, key, sources[0].Value))
 }
 
 // auditGroups relies on RunTransaction, which returns its error only if the reads are valid.

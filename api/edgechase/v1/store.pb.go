@@ -116,6 +116,11 @@ const (
 	Operation_OPERATION_SCAN Operation = 13
 	// OPERATION_SCAN that also excludes other scans of the same prefix. Use it before a write under the prefix.
 	Operation_OPERATION_SCAN_FOR_UPDATE Operation = 14
+	// OPERATION_LOCK_EXCLUSIVE for up to 256 keys, which omits the rows that it would wait for. Its rows have keys, in any order.
+	Operation_OPERATION_LOCK_SKIPPING Operation = 15
+	// Lock and read the first rows of a scan that are free, up to 256, in exclusive mode. It omits those that the transaction already holds
+	// in that mode, and allows phantoms. A row that was deleted meanwhile may be returned as absent. Only a page without rows ends the range.
+	Operation_OPERATION_SCAN_SKIPPING Operation = 16
 )
 
 // Enum value maps for Operation.
@@ -133,6 +138,8 @@ var (
 		12: "OPERATION_SUSPEND",
 		13: "OPERATION_SCAN",
 		14: "OPERATION_SCAN_FOR_UPDATE",
+		15: "OPERATION_LOCK_SKIPPING",
+		16: "OPERATION_SCAN_SKIPPING",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":     0,
@@ -147,6 +154,8 @@ var (
 		"OPERATION_SUSPEND":         12,
 		"OPERATION_SCAN":            13,
 		"OPERATION_SCAN_FOR_UPDATE": 14,
+		"OPERATION_LOCK_SKIPPING":   15,
+		"OPERATION_SCAN_SKIPPING":   16,
 	}
 )
 
@@ -2093,7 +2102,7 @@ type Row struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Value  []byte                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
 	Exists bool                   `protobuf:"varint,2,opt,name=exists,proto3" json:"exists,omitempty"`
-	// Set only in the reply to a scan.
+	// Set only in the reply to a scan, or to OPERATION_LOCK_SKIPPING.
 	Key           []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2726,7 +2735,7 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x16WAIT_CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWAIT_CAUSE_ROW\x10\x01\x12\x1c\n" +
 	"\x18WAIT_CAUSE_CONTENDED_KEY\x10\x02\x12\x14\n" +
-	"\x10WAIT_CAUSE_SHARD\x10\x03*\xbc\x02\n" +
+	"\x10WAIT_CAUSE_SHARD\x10\x03*\xf6\x02\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15OPERATION_LOCK_SHARED\x10\x01\x12\x1c\n" +
@@ -2740,7 +2749,9 @@ const file_edgechase_v1_store_proto_rawDesc = "" +
 	"\x16OPERATION_COMMIT_STEPS\x10\v\x12\x15\n" +
 	"\x11OPERATION_SUSPEND\x10\f\x12\x12\n" +
 	"\x0eOPERATION_SCAN\x10\r\x12\x1d\n" +
-	"\x19OPERATION_SCAN_FOR_UPDATE\x10\x0e*\xfd\x01\n" +
+	"\x19OPERATION_SCAN_FOR_UPDATE\x10\x0e\x12\x1b\n" +
+	"\x17OPERATION_LOCK_SKIPPING\x10\x0f\x12\x1b\n" +
+	"\x17OPERATION_SCAN_SKIPPING\x10\x10*\xfd\x01\n" +
 	"\bStepKind\x12\x19\n" +
 	"\x15STEP_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTEP_KIND_READ\x10\x01\x12\x1d\n" +

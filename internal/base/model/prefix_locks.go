@@ -11,6 +11,8 @@ const (
 	MaxScanPageRows    = 10_000
 	// MaxScanPageBytes ends a page with the row that reaches it.
 	MaxScanPageBytes = 1 << 20
+	// MaxSkippingRows bounds the keys, or the page, of a call that skips locked rows.
+	MaxSkippingRows = 256
 )
 
 // PrefixLockDescription stands for the marker of a prefix lock's key in text for a person.

@@ -76,8 +76,10 @@ func (s *Session) startCall(txn *transaction, call *pb.Call) {
 	switch call.GetOperation() {
 	case pb.Operation_OPERATION_LOCK_SHARED, pb.Operation_OPERATION_LOCK_EXCLUSIVE, pb.Operation_OPERATION_LOCK_IN_ORDER:
 		end = s.coordinator.locks.startCall(txn, call)
-	case pb.Operation_OPERATION_SCAN, pb.Operation_OPERATION_SCAN_FOR_UPDATE:
+	case pb.Operation_OPERATION_SCAN, pb.Operation_OPERATION_SCAN_FOR_UPDATE, pb.Operation_OPERATION_SCAN_SKIPPING:
 		end = s.coordinator.locks.startScan(txn, call)
+	case pb.Operation_OPERATION_LOCK_SKIPPING:
+		end = s.coordinator.locks.startSkippingCall(txn, call)
 	case pb.Operation_OPERATION_COMMIT_STEPS:
 		end = s.coordinator.pipelines.startCall(txn, call)
 	case pb.Operation_OPERATION_COMMIT:

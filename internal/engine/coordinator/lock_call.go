@@ -42,8 +42,8 @@ type lockCall struct {
 	hasDiscardedValues bool
 	charge             valueCharge
 
-	// scan is nil unless the call is one.
-	scan *wire.Scan
+	// scans is parallel to keys if those are prefix locks, and otherwise nil.
+	scans []*wire.Scan
 	// largeKeys is nil for a short call, and for a pipelined one whose program is in memory.
 	largeKeys *largeKeyList
 

@@ -125,6 +125,9 @@ func (d *lockDriver) handleGrant(txn *transaction, reply *wire.LockReply) {
 	if len(reply.Values) > len(remainingKeys) {
 		return
 	}
+	if scan := l.getPendingScan(); scan != nil && scan.SkipsLocked {
+		d.keepSelectedRows(txn, reply)
+	}
 	applyDowngrade(txn, reply.DowngradedMode)
 	d.chargeReply(txn, l.shard, l.storeValues(remainingKeys, reply.Values))
 	txn.detection.EndWait(reply.Floor)

@@ -104,7 +104,7 @@ func (d *lockDriver) requestNextKeys(txn *transaction) {
 	if txn.limits.expiry != 0 {
 		d.routes.MeasureRoundTrips(txn.call.getRemainingKeys()[0].shard)
 	}
-	if txn.call.isNextKeyBlocked || !d.startRound(txn) {
+	if txn.call.isNextKeyBlocked || txn.call.scans != nil || !d.startRound(txn) {
 		d.startRequest(txn)
 	}
 }
@@ -149,7 +149,10 @@ func (d *lockDriver) sendRequest(txn *transaction) {
 
 	request := d.makeRequest(txn, getRequestKeys(l.getRemainingKeys()), epoch)
 	l.serial = request.Serial
-	request.QueuedAt, request.IsRequeued, request.NoWait, request.Scan = l.queuedAt, txn.requests.mayHaveLostWait, l.noWait, l.scan
+	request.QueuedAt, request.IsRequeued, request.NoWait = l.queuedAt, txn.requests.mayHaveLostWait, l.noWait
+	if request.Scan = l.getPendingScan(); request.Scan != nil && request.Scan.SkipsLocked {
+		request.Mode, request.Changes = model.Increment, append(request.Changes, model.BoundedDelta{})
+	}
 	request.IsAdmitted = request.IsAdmitted || l.delivery == deliveryRepeated || l.queuedAt != 0
 	if l.deadline != 0 {
 		request.Timeout = max(l.deadline-d.context.Now(), 1)

@@ -51,8 +51,8 @@ func (s *Session) sendRows(txn *transaction, values []model.Value) {
 	if model.IsPrefixLockKey(reply.GetContendedKey()) {
 		reply.ContendedKey = nil
 	}
-	if txn.call.scan != nil {
-		s.sendPage(txn, reply, values[0], lockPoint)
+	if txn.call.scans != nil {
+		s.sendPages(txn, reply, values, lockPoint)
 	} else {
 		s.sendWithRows(txn, reply, values, lockPoint)
 	}

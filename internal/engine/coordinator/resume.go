@@ -362,7 +362,7 @@ func (d *resumeDriver) listCallShards(call *pb.Call) (shards []model.ShardID) {
 	keys, steps := call.GetKeys(), call.GetSteps()
 	switch call.GetOperation() {
 	case pb.Operation_OPERATION_LOCK_SHARED, pb.Operation_OPERATION_LOCK_EXCLUSIVE, pb.Operation_OPERATION_LOCK_IN_ORDER,
-		pb.Operation_OPERATION_SCAN, pb.Operation_OPERATION_SCAN_FOR_UPDATE:
+		pb.Operation_OPERATION_SCAN, pb.Operation_OPERATION_SCAN_FOR_UPDATE, pb.Operation_OPERATION_LOCK_SKIPPING, pb.Operation_OPERATION_SCAN_SKIPPING:
 		steps = nil
 	case pb.Operation_OPERATION_COMMIT_STEPS:
 		keys = nil

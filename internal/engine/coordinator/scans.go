@@ -22,18 +22,40 @@ func (d *lockDriver) startScan(txn *transaction, call *pb.Call) ending {
 	if err := model.CheckScan(prefix, scan.Start, scan.End); err != nil {
 		return makeInvalid("%v", err)
 	}
-	if end := txn.requests.addLocks(1); end.outcome != model.OutcomeOpen {
+	mode, lockCount := model.Exclusive, 1
+	switch call.GetOperation() {
+	case pb.Operation_OPERATION_SCAN:
+		mode = model.Shared
+	case pb.Operation_OPERATION_SCAN_SKIPPING:
+		scan.SkipsLocked, scan.MaxRows = true, min(scan.MaxRows, model.MaxSkippingRows, model.MaxTxnLocks-int(txn.requests.lockCount)-1)
+		if scan.MaxRows < 1 {
+			lockCount++ // The limit leaves none for a row.
+		}
+	default:
+	}
+	if end := txn.requests.addLocks(lockCount); end.outcome != model.OutcomeOpen {
 		return end
 	}
-	lockKey, mode := []byte(model.MakePrefixLockKey(prefix)), model.Shared
-	if call.GetOperation() == pb.Operation_OPERATION_SCAN_FOR_UPDATE {
-		mode = model.Exclusive
-	}
-	d.resetCall(txn, call, 1, len(lockKey))
-	d.addKey(txn, lockKey, mode)
-	txn.call.scan, txn.call.keys[0].isLogged = scan, d.hasLoggedGrant(txn, lockKey, mode)
+	d.resetCall(txn, call, 1, model.MaxStoredKeyBytes)
+	d.addScan(txn, prefix, mode, scan)
 	d.admitCall(txn)
 	return ending{}
+}
+
+// addScan is addKey for the lock of prefix. If scan skips locked rows, keepSelectedRows logs that lock.
+func (d *lockDriver) addScan(txn *transaction, prefix string, mode model.Mode, scan *wire.Scan) {
+	l, lockKey := &txn.call, []byte(model.MakePrefixLockKey(prefix))
+	d.addKey(txn, lockKey, mode)
+	l.keys[len(l.keys)-1].isLogged = scan.SkipsLocked || d.hasLoggedGrant(txn, lockKey, mode)
+	scan.FirstRequest, l.scans = txn.requests.nextNumber, append(l.scans, scan)
+}
+
+// getPendingScan returns nil unless the call scans.
+func (l *lockCall) getPendingScan() *wire.Scan {
+	if l.scans == nil {
+		return nil
+	}
+	return l.scans[l.grantedCount]
 }
 
 // hasLoggedGrant keeps the pages of a long scan from filling the grantLog.
@@ -50,9 +72,9 @@ func (d *lockDriver) hasLoggedGrant(txn *transaction, key []byte, mode model.Mod
 // or a scan has withdrawn it so that it takes one, or the shard has returned its increment lock.
 func (d *lockDriver) handleEmptyGrant(txn *transaction, reply *wire.LockReply) {
 	l := &txn.call
-	key, hasNewLock := &l.keys[l.grantedCount], len(reply.PrefixLock) > 0 && d.keepPrefixLock(txn, reply)
-	if l.scan != nil {
-		key.isLogged = d.hasLoggedGrant(txn, l.getKey(*key), key.mode)
+	key, hasNewLock := &l.keys[l.grantedCount], len(reply.PrefixLock) > 0 && d.keepPrefixLock(txn, reply, reply.PrefixLock, reply.PrefixMode)
+	if l.scans != nil {
+		key.isLogged = key.isLogged || d.hasLoggedGrant(txn, l.getKey(*key), key.mode)
 	} else if key.mode == model.Increment && !hasNewLock {
 		requireExclusiveMode(txn, l.grantedCount)
 		key.mayDowngrade = true
@@ -63,28 +85,39 @@ func (d *lockDriver) handleEmptyGrant(txn *transaction, reply *wire.LockReply) {
 	d.continueCall(txn, l.values)
 }
 
-// keepPrefixLock adds reply.PrefixLock to the locks of txn, and reports whether the grantLog has grown.
-func (d *lockDriver) keepPrefixLock(txn *transaction, reply *wire.LockReply) (isAdded bool) {
+// keepPrefixLock adds a lock that reply grants to the locks of txn, and reports whether the grantLog has grown.
+func (d *lockDriver) keepPrefixLock(txn *transaction, reply *wire.LockReply, key []byte, mode model.Mode) (isAdded bool) {
 	held, l := &txn.held, &txn.call
 	held.addParticipant(l.shard, reply.Token, l.epoch)
-	if d.hasLoggedGrant(txn, reply.PrefixLock, reply.PrefixMode) {
+	if d.hasLoggedGrant(txn, key, mode) {
 		return false
 	}
-	held.grants.appendGrant(loggedGrant{key: reply.PrefixLock, mode: reply.PrefixMode, token: reply.Token, epoch: l.epoch, dependency: reply.Dependency})
+	held.grants.appendGrant(loggedGrant{key: key, mode: mode, token: reply.Token, epoch: l.epoch, dependency: reply.Dependency})
 	held.hasQueue = held.hasQueue || reply.HasQueue
 	return !held.grants.hasOverflowed
 }
 
-// sendPage answers a scan with the rows of page.
-func (s *Session) sendPage(txn *transaction, reply *pb.Reply, page model.Value, lockPoint model.Timestamp) {
+// sendPages answers a call that scans with the rows of pages.
+func (s *Session) sendPages(txn *transaction, reply *pb.Reply, pages []model.Value, lockPoint model.Timestamp) {
 	buffer := &s.coordinator.replyBuffer
-	rows, hasMore := wire.ParsePageValue(page)
 	values := buffer.pageValues[:0]
-	for key, value := range rows.ListRows {
+	addRow := func(key []byte, value model.Value) {
 		buffer.growRows(len(values) + 1)
-		buffer.rows[len(values)].Key, values = key, append(values, model.Value{Data: value, Exists: true})
+		buffer.rows[len(values)].Key, values = key, append(values, value)
 	}
-	reply.HasMore = hasMore
+	for _, page := range pages {
+		if txn.call.scans[0].SkipsLocked {
+			for key, value := range wire.ListSelectedRows(page) {
+				addRow(key, value)
+			}
+			continue
+		}
+		var rows model.RowList
+		rows, reply.HasMore = wire.ParsePageValue(page)
+		for key, value := range rows.ListRows {
+			addRow(key, model.Value{Data: value, Exists: true})
+		}
+	}
 	s.sendWithRows(txn, reply, values, lockPoint)
 	for _, row := range buffer.rows[:len(values)] {
 		row.Key = nil

@@ -21,7 +21,10 @@ type readOptions struct {
 }
 
 func makeReadOptions(request *wire.LockRequest, now time.Duration) readOptions {
-	options := readOptions{noWait: request.NoWait, acceptsProvisional: request.AcceptsProvisional, unreadKeys: request.UnreadKeys, scan: request.Scan}
+	options := readOptions{
+		noWait: request.NoWait, acceptsProvisional: request.AcceptsProvisional && request.Scan == nil,
+		unreadKeys: request.UnreadKeys, scan: request.Scan,
+	}
 	if request.NoWait {
 		options.deadline = now + blockerQueryTimeout
 	} else if request.Timeout > 0 {
@@ -53,7 +56,7 @@ func (r *lockReplier) findProvisionalCommit(key string) (commit uint64) {
 
 // findAwaitedKey returns "" unless read must wait for the writer of a row.
 func (r *lockReplier) findAwaitedKey(read *grantRead) string {
-	if model.IsPrefixLockKey(read.keys[0]) {
+	if scan := read.txn.State.request.reads.scan; scan != nil && !scan.SkipsLocked {
 		return r.findUnappliedWrite(read.keys[0])
 	}
 	if index := slices.IndexFunc(read.keys, func(key string) bool { return r.mustWaitForWriter(read.txn, key) }); index >= 0 {

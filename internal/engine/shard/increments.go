@@ -65,7 +65,7 @@ func viewBytes(key string) []byte { return unsafe.Slice(unsafe.StringData(key), 
 
 // needsExclusiveMode reports whether request asks for an increment of a row that txn holds for anything else. An earlier owner has locked it then.
 func (k *incrementKeeper) needsExclusiveMode(txn *transaction, request *wire.LockRequest, index int) bool {
-	if request.GetMode(index) != model.Increment {
+	if request.GetMode(index) != model.Increment || model.IsPrefixLockKey(request.Keys[index]) {
 		return false
 	}
 	held := k.locks.FindGrant(txn, request.Keys[index])

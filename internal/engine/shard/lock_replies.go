@@ -25,6 +25,7 @@ type lockReplier struct {
 	runDelegation func(txn *transaction, stored model.Value)
 	increments    *incrementKeeper
 	sums          *sumProposer
+	selector      *rowSelector
 	// conflicts has the results of failWithConflict for conflictRetention, and while a reply may repeat them.
 	conflicts    map[model.TxnID]*stored.Conflict
 	durableReads []durableRead
@@ -198,8 +199,8 @@ func (r *lockReplier) readFromTable(reader *transaction, keyIndex int, key strin
 }
 
 func (r *lockReplier) readRow(reader *transaction, keyIndex int, key string, done func(model.Value, error)) {
-	if scan := reader.State.request.reads.scan; scan != nil {
-		r.readPage(key, scan, done)
+	if prefix, isPrefixLock := model.ParsePrefixLockKey(key); isPrefixLock {
+		r.readScan(reader, prefix, done)
 	} else if value, isKnown := r.readFromTable(reader, keyIndex, key); isKnown {
 		done(value, nil)
 	} else {

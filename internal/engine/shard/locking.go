@@ -183,7 +183,7 @@ func (a *lockAcquirer) acquireLocks(txn *transaction, request *wire.LockRequest)
 	txn.State.request.isTry = request.Action == wire.ActionTry
 	txn.State.request.reads = makeReadOptions(request, a.env.context.Now())
 	acceptDelegation(txn, request, a.env.shard)
-	if request.QueuedAt != 0 {
+	if request.QueuedAt != 0 && (request.Scan == nil || !request.Scan.SkipsLocked) { // A placeholder would make a prefix active without its writers.
 		a.reclaims.reserveRow(request)
 	}
 	switch {
@@ -220,7 +220,7 @@ func (a *lockAcquirer) grantFreeKeys(txn *transaction, request *wire.LockRequest
 		if grant == nil {
 			break
 		}
-		if grant.Mode == model.Increment && grant.Reservation == nil {
+		if isRowIncrement(grant) && grant.Reservation == nil {
 			txn.Share() // Its account keeps the key.
 			addReservation(grant, request.Changes[index])
 		}

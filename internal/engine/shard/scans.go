@@ -12,7 +12,7 @@ import (
 
 func isWellFormedScan(request *wire.LockRequest) bool {
 	prefix, isPrefixLock := model.ParsePrefixLockKey(request.Keys[0])
-	return isPrefixLock && len(request.Keys) == 1 && request.Action == wire.ActionAcquire && request.Mode != model.Increment &&
+	return isPrefixLock && len(request.Keys) == 1 && request.Action == wire.ActionAcquire && request.Mode == model.Increment == request.Scan.SkipsLocked &&
 		request.Scan.MaxRows > 0 && request.Scan.MaxRows <= model.MaxScanPageRows &&
 		model.CheckScan(string(prefix), request.Scan.Start, request.Scan.End) == nil
 }
@@ -20,6 +20,9 @@ func isWellFormedScan(request *wire.LockRequest) bool {
 // prepareScan reports whether txn can make request now. Otherwise its coordinator repeats that when a pin has ended.
 func (a *lockAcquirer) prepareScan(txn *transaction, request *wire.LockRequest) (isReady bool) {
 	lockKey := viewKey(request.Keys[0])
+	if request.Scan.SkipsLocked {
+		return true
+	}
 	if pinned := a.prefixes.findPinnedWriter(lockKey); pinned != nil {
 		a.repeatWhenUnpinned(pinned.ID, txn, request)
 		return false
@@ -30,7 +33,7 @@ func (a *lockAcquirer) prepareScan(txn *transaction, request *wire.LockRequest) 
 
 // retryKeys is grantFreeKeys for a deferred request. That is in no queue, so the prefix of a scan may have become inactive.
 func (a *lockAcquirer) retryKeys(txn *transaction, request *wire.LockRequest) bool {
-	if lockKey := viewKey(request.Keys[0]); model.IsPrefixLockKey(lockKey) {
+	if lockKey := viewKey(request.Keys[0]); model.IsPrefixLockKey(lockKey) && request.Mode != model.Increment {
 		if a.prefixes.findPinnedWriter(lockKey) != nil {
 			return false
 		}
@@ -63,9 +66,17 @@ func (r *lockReplier) findUnappliedWrite(lockKey string) (leastKey string) {
 	return leastKey
 }
 
-// readPage passes done the page of scan under the prefix lock lockKey.
-func (r *lockReplier) readPage(lockKey string, scan *wire.Scan, done func(model.Value, error)) {
-	prefix, _ := model.ParsePrefixLockKey(lockKey)
+// readScan passes done the value that answers the last request of reader, which scans prefix.
+func (r *lockReplier) readScan(reader *transaction, prefix string, done func(model.Value, error)) {
+	if scan := reader.State.request.reads.scan; scan.SkipsLocked {
+		r.selector.startSelection(reader, prefix, scan, done)
+	} else {
+		r.readPage(prefix, scan, done)
+	}
+}
+
+// readPage passes done a page of the applied rows.
+func (r *lockReplier) readPage(prefix string, scan *wire.Scan, done func(model.Value, error)) {
 	keys := storage.KeyRange{Start: []byte(max(scan.Start, prefix)), End: []byte(scan.End)}
 	if scan.End == "" {
 		keys.End = computePrefixEnd(prefix)

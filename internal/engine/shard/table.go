@@ -32,6 +32,7 @@ type table struct {
 	replier     *lockReplier
 	waits       *waitManager
 	prefixes    *prefixLocker
+	selector    *rowSelector
 	acquirer    *lockAcquirer
 	noWait      *noWaitChecker
 	releaser    *lockReleaser

@@ -18,11 +18,12 @@ func (t *table) flush() {
 		t.retryBlockedClaims()
 	}
 	switch {
-	case !t.waits.mayHaveGrantableWaiters() && !t.noWait.hasRequests() && len(t.claims.blocked.txns) == 0:
+	case !t.waits.mayHaveGrantableWaiters() && !t.noWait.hasRequests() && !t.selector.hasSelections() && len(t.claims.blocked.txns) == 0:
 	case t.snapshots.holds.blockingHold != nil:
 	case t.replica.isServing():
 		t.waits.grantWaiters()
 		t.noWait.retryRequests()
+		t.selector.selectRows()
 	case !t.leaseTimer.IsPending():
 		t.leaseTimer = t.env.context.Schedule(leasePollInterval, t.env.markDirty)
 	}

@@ -39,6 +39,7 @@ func TestScansInTransactions(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *fixture){
 		"ranges and own writes": testScanRanges, "large pages": testScanOfSeveralPages, "invalid input": testInvalidScans,
 		"conflicts": testScanConflicts, "overlap check": testOverlapCheck, "deadlock": testCycleThroughPrefixLocks, "shell": testShellScan,
+		"skip locked": testSkipLocked, "work queue": testWorkQueue,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, f) })
 	}
@@ -206,4 +207,62 @@ more rows follow: scan "{shell}" 2 "{shell}b"
 "{shell}c" = "3"
 `)
 	require.Contains(t, output.String(), `scan prefix "shell" does not start with a whole {tag}`)
+}
+
+func testSkipLocked(t *testing.T, f *fixture) {
+	ctx, skip := t.Context(), client.WithSkipLocked()
+	var keys []string
+	for index := range 700 {
+		keys = append(keys, fmt.Sprintf("{skip}%03d", index))
+	}
+	require.NoError(t, beginWriter(t, f.store, "job", keys...).Commit(ctx))
+	holder, reader, txn := beginWriter(t, f.store, "holder", keys[:300]...), beginReader(t, f.store, keys[301]), beginWriter(t, f.store, "own", keys[302])
+	require.NoError(t, txn.Delete(ctx, keys[303]))
+	rows, err := txn.ScanForUpdate(ctx, "{skip}", client.ScanOptions{Limit: 3}, skip)
+	require.NoError(t, err)
+	require.Equal(t, []client.KeyValue{{Key: keys[300], Value: []byte("job")}, {Key: keys[302], Value: []byte("own")}, {Key: keys[304], Value: []byte("job")}}, rows)
+
+	other := f.store.Begin(client.TxnOptions{})
+	values, err := other.GetManyForUpdate(ctx, []string{keys[304], keys[305], "{skip}new", keys[0], "{0}skip", "{1}skip"}, skip)
+	require.NoError(t, err)
+	require.Equal(t, []client.Row{{Skipped: true}, {Value: []byte("job"), Exists: true}, {}, {Skipped: true}, {}, {}}, values)
+	rows, err = other.ScanForUpdate(ctx, "{skip}", client.ScanOptions{Descending: true}, skip)
+	require.NoError(t, err)
+	require.Len(t, rows, 700-305)
+	require.Equal(t, keys[305], rows[len(rows)-1].Key)
+
+	idle := f.store.Begin(client.TxnOptions{})
+	rows, err = idle.ScanForUpdate(ctx, "{skip}", client.ScanOptions{}, skip)
+	require.NoError(t, err)
+	require.Empty(t, rows)
+	_, err = idle.Get(ctx, "{skip}other", skip)
+	require.ErrorContains(t, err, "WithSkipLocked applies only to")
+	for _, open := range []*client.Txn{idle, other, txn, reader, holder} {
+		require.NoError(t, open.Commit(ctx))
+	}
+}
+
+func testWorkQueue(t *testing.T, f *fixture) {
+	const jobCount = 400
+	ctx, producer := t.Context(), f.store.Begin(client.TxnOptions{})
+	for index := range jobCount {
+		require.NoError(t, producer.Put(ctx, fmt.Sprintf("{queue}%03d", index), nil))
+	}
+	require.NoError(t, producer.Commit(ctx))
+	var workers sync.WaitGroup
+	for range 16 {
+		workers.Go(func() {
+			for hasJob := true; hasJob; {
+				hasJob = assert.NoError(t, f.store.RunTransaction(ctx, client.TxnOptions{MaxAttempts: 1}, func(txn *client.Txn) error {
+					jobs, err := txn.ScanForUpdate(ctx, "{queue}", client.ScanOptions{Limit: 1}, client.WithSkipLocked())
+					if hasJob = len(jobs) > 0; hasJob {
+						_, err = txn.CommitSteps(ctx, []client.Step{client.Delete(jobs[0].Key), client.Increment("finished jobs", 1)})
+					}
+					return err
+				})) && hasJob
+			}
+		})
+	}
+	workers.Wait()
+	require.Equal(t, []string{fmt.Sprint(jobCount)}, f.readValues(t, "finished jobs"))
 }

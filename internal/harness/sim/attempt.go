@@ -116,7 +116,7 @@ func (a *attempt) startCall() {
 	case pb.Operation_OPERATION_COMMIT_STEPS:
 		a.LockPoint = 0
 		a.preparePipelinedCall(call, current)
-	case pb.Operation_OPERATION_SCAN, pb.Operation_OPERATION_SCAN_FOR_UPDATE:
+	case pb.Operation_OPERATION_SCAN, pb.Operation_OPERATION_SCAN_FOR_UPDATE, pb.Operation_OPERATION_SCAN_SKIPPING, pb.Operation_OPERATION_LOCK_SKIPPING:
 		a.prepareScanCall(call, current)
 	case pb.Operation_OPERATION_ROLLBACK:
 		a.Finish, a.FinishTime = history.FinishRollback, a.getUnixMicroseconds()

@@ -67,7 +67,7 @@ type workloadPlan struct {
 
 	sharedPercent, upgradePercent, multiKeyPercent int
 	timeoutPercent, cancelPercent, noWaitPercent   int
-	pipelinePercent, scanPercent                   int
+	pipelinePercent, scanPercent, skipPercent      int
 	rollbackPercent, priorityPercent               int
 	deletePercent, largeValuePercent               int
 	operatorCancelPercent, openLookupPercent       int

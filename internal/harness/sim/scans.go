@@ -11,8 +11,10 @@ import (
 )
 
 var (
-	counterScannedRows = declareCounter("scans: a page had rows")
-	counterPartialPage = declareCounter("scans: a limit ended a page")
+	counterScannedRows  = declareCounter("scans: a page had rows")
+	counterSelectedRows = declareCounter("scans: a skipping call locked a row")
+	counterSkippedRows  = declareCounter("scans: a locked row was skipped")
+	counterPartialPage  = declareCounter("scans: a limit ended a page")
 )
 
 // scanCall is the arguments of a step that scans.
@@ -20,12 +22,15 @@ type scanCall struct {
 	prefix, start, end string
 	maxRows            int
 	isDescending       bool
+	// keys replace the other fields for OPERATION_LOCK_SKIPPING.
+	keys []string
 }
 
 // drawScans has a random source of its own, so that the seeds without scans keep their runs.
 func (p *plan) drawScans(random randomSource) {
 	if random.drawBool(30) {
 		p.features, p.workload.scanPercent = append(p.features, featureScans), random.drawInt(1, 40)
+		p.workload.skipPercent = random.IntN(2) * random.drawInt(1, 100)
 	}
 }
 
@@ -42,6 +47,12 @@ func (c *client) convertToScan(lock step) step {
 		scan.end = key
 	}
 	lock.operation = drawElement(c.random, []pb.Operation{pb.Operation_OPERATION_SCAN, pb.Operation_OPERATION_SCAN_FOR_UPDATE})
+	if c.skipPercent > 0 && strings.Contains(scan.prefix, "}k") && c.random.drawBool(c.skipPercent) { // It must lock only the rows of this workload.
+		lock.operation, scan.maxRows = pb.Operation_OPERATION_SCAN_SKIPPING, c.random.drawInt(1, 3)
+		if c.random.drawBool(30) {
+			lock.operation, scan.keys = pb.Operation_OPERATION_LOCK_SKIPPING, lock.keys[:min(len(lock.keys), 3)]
+		}
+	}
 	lock.keys, lock.sharedKeys, lock.scan = lock.keys[:1], nil, scan
 	return lock
 }
@@ -50,8 +61,20 @@ func (c *client) convertToScan(lock step) step {
 func (a *attempt) prepareScanCall(call *pb.Call, current *step) {
 	scan, recorded := current.scan, *current
 	recorded.operation, recorded.keys = pb.Operation_OPERATION_LOCK_SHARED, []string{scan.prefix + "*"}
+	if scan.keys != nil {
+		recorded.keys = nil
+		for _, key := range scan.keys {
+			recorded.keys = append(recorded.keys, key+"*")
+		}
+	}
 	a.prepareLockCall(call, &recorded)
-	call.Keys, call.Exclusive = [][]byte{[]byte(scan.prefix)}, nil
+	if call.Exclusive = nil; scan.keys != nil {
+		for index, key := range scan.keys {
+			call.Keys[index] = []byte(key)
+		}
+		return
+	}
+	call.Keys = [][]byte{[]byte(scan.prefix)}
 	call.Scan = &pb.ScanRange{Start: []byte(scan.start), End: []byte(scan.end), MaxRows: uint32(scan.maxRows), Descending: scan.isDescending}
 }
 
@@ -62,6 +85,10 @@ func (s *scanCall) containsKey(key string) bool {
 // handlePage records a page as a read of every key of the run in its range, whether that exists or not.
 // A phantom is then a wrong read for the row oracle and for package verify, neither of which knows prefix locks.
 func (a *attempt) handlePage(page *reply) {
+	if operation := a.steps[0].operation; operation == pb.Operation_OPERATION_SCAN_SKIPPING || operation == pb.Operation_OPERATION_LOCK_SKIPPING {
+		a.handleSelectedRows(page)
+		return
+	}
 	covered := a.checkPage(page)
 	call := &a.Locks[len(a.Locks)-1]
 	call.Granted, call.EndTime = true, a.getUnixMicroseconds()
@@ -77,6 +104,25 @@ func (a *attempt) handlePage(page *reply) {
 	}
 	a.coverage.incrementIf(len(page.keys) > 0, counterScannedRows)
 	a.coverage.incrementIf(page.hasMore, counterPartialPage)
+	a.finishLockStep()
+}
+
+// handleSelectedRows records an exclusive lock for each row of a call that skips locked ones.
+func (a *attempt) handleSelectedRows(page *reply) {
+	scan := a.steps[0].scan
+	for index := len(a.Locks) - max(len(scan.keys), 1); index < len(a.Locks); index++ {
+		a.Locks[index].Granted, a.Locks[index].EndTime = true, a.getUnixMicroseconds()
+	}
+	lock := a.Locks[len(a.Locks)-1]
+	for index, key := range page.keys {
+		if isRequested := slices.Contains(scan.keys, key) || scan.keys == nil && scan.containsKey(key) && index < scan.maxRows; !isRequested {
+			a.reportViolation(verify.P5, "the call %+v of %s locked the keys %q", scan, a.Txn, page.keys)
+		}
+		lock.Key, lock.Mode, lock.Value = key, model.Exclusive, page.values[index]
+		a.Locks = append(a.Locks, lock)
+	}
+	a.coverage.incrementIf(len(page.keys) > 0, counterSelectedRows)
+	a.coverage.incrementIf(len(scan.keys) > 0 && !slices.Contains(page.keys, scan.keys[0]), counterSkippedRows)
 	a.finishLockStep()
 }
 

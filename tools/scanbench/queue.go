@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/edgechase/edgechase/client"
+)
+
+// timeQueues prints the rate at which the workers take and delete jobs, from one queue and from one for each of them, on its own tag.
+func (l *load) timeQueues(ctx context.Context) error {
+	const maxJobsPerSecond = 60_000
+	for _, workTime := range []time.Duration{0, 5 * time.Millisecond} {
+		var rates []float64
+		for _, queueCount := range []int{l.workerCount, 1} {
+			formatPrefix := func(worker int) string {
+				return fmt.Sprintf("{%d}jobs/%s/%d/%v/", worker%queueCount, l.name, queueCount, workTime)
+			}
+			jobCount := int(min(maxJobsPerSecond, 1.1*float64(l.workerCount)/workTime.Seconds()) * l.duration.Seconds())
+			for queue := range queueCount {
+				if err := l.putRows(ctx, formatPrefix(queue), jobCount/queueCount, 100); err != nil {
+					return err
+				}
+			}
+			var finishedCount atomic.Int64
+			if err := runWorkers(l.workerCount, l.duration, func(worker int) error {
+				finishedCount.Add(1)
+				return l.finishJob(ctx, formatPrefix(worker), workTime)
+			}); err != nil {
+				return err
+			}
+			rates = append(rates, float64(finishedCount.Load())/l.duration.Seconds())
+		}
+		fmt.Printf("jobs of %v: %.0f/s from %d queues, %.0f/s from one (%.0f%%)\n", workTime, rates[0], l.workerCount, rates[1], 100*rates[1]/rates[0])
+	}
+	return nil
+}
+
+func (l *load) finishJob(ctx context.Context, prefix string, workTime time.Duration) error {
+	return l.store.RunTransaction(ctx, client.TxnOptions{}, func(txn *client.Txn) error {
+		jobs, err := txn.ScanForUpdate(ctx, prefix, client.ScanOptions{Limit: 1}, client.WithSkipLocked())
+		if err != nil {
+			return err
+		}
+		if len(jobs) == 0 {
+			return fmt.Errorf("queue %q has run empty", prefix)
+		}
+		time.Sleep(workTime)
+		return txn.Delete(ctx, jobs[0].Key)
+	})
+}
