@@ -133,6 +133,8 @@ func (m *LockRequest) Code(c *codec.Codec) {
 	codec.Flag(b, 45, 1, &m.AcceptsProvisional)
 	codec.Flag(b, 45, 2, &m.IsAdmitted)
 	codec.Flag(b, 45, 3, &m.IsRequeued)
+	hasScan := m.Scan != nil
+	codec.Flag(b, 45, 4, &hasScan)
 	codec.Count(c, &m.Keys)
 	for index := range m.Keys {
 		codec.Bytes(c, &m.Keys[index])
@@ -154,13 +156,17 @@ func (m *LockRequest) Code(c *codec.Codec) {
 		codec.ReusedSlice(c, &m.Changes, codec.Struct)
 		codec.Int(c, &m.KeptKeyCount)
 	})
-	codec.Section(c, m.Owner != model.Owner{} || m.QueuedAt != 0 || len(m.PreviousTxns) > 0 || m.ReturnedTry != 0 || m.Scan != nil, func() {
+	codec.Section(c, m.Owner != model.Owner{} || m.QueuedAt != 0 || len(m.PreviousTxns) > 0 || m.ReturnedTry != 0, func() {
 		m.Owner.Code(c)
 		codec.Int(c, &m.QueuedAt)
 		codec.ReusedSlice(c, &m.PreviousTxns, codec.Struct)
 		codec.Int(c, &m.ReturnedTry)
-		codec.Optional(c, &m.Scan)
 	})
+	if hasScan {
+		codec.Optional(c, &m.Scan)
+	} else if c.IsDecoding() {
+		m.Scan = nil
+	}
 }
 
 // MayDowngrade reports whether the request follows a refused increment.
@@ -218,20 +224,26 @@ func (m *LockReply) Code(c *codec.Codec) {
 	for index := range m.Values {
 		m.Values[index].Code(c)
 	}
-	codec.Section(c, m.Floor != 0 || m.DowngradedMode != 0 || m.HasQueue || m.Dependency != 0 || m.StagedAt != 0, func() {
+	hasPrefixLock := len(m.PrefixLock) > 0 || m.PrefixMode != 0
+	codec.Section(c, m.Floor != 0 || m.DowngradedMode != 0 || m.HasQueue || hasPrefixLock || m.Dependency != 0 || m.StagedAt != 0, func() {
 		codec.Int(c, &m.Floor)
 		codec.Int(c, &m.DowngradedMode)
-		codec.Bool(c, &m.HasQueue)
+		flags := c.StartBlock(1)
+		codec.Flag(flags, 0, 0, &m.HasQueue)
+		if codec.Flag(flags, 0, 1, &hasPrefixLock); hasPrefixLock {
+			codec.Bytes(c, &m.PrefixLock)
+			codec.Int(c, &m.PrefixMode)
+		} else if c.IsDecoding() {
+			m.PrefixLock, m.PrefixMode = nil, 0
+		}
 		codec.Int(c, &m.Dependency)
 		codec.Int(c, &m.StagedAt)
 	})
-	codec.Section(c, m.Failure != 0 || len(m.Certificate)+len(m.ConflictKey)+len(m.PrefixLock) > 0 || m.PrefixMode != 0 || m.Blocker != Blocker{}, func() {
+	codec.Section(c, m.Failure != 0 || len(m.Certificate)+len(m.ConflictKey) > 0 || m.Blocker != Blocker{}, func() {
 		codec.Int(c, &m.Failure)
 		codec.Bytes(c, &m.Certificate)
 		m.Blocker.Code(c)
 		codec.Bytes(c, &m.ConflictKey)
-		codec.Bytes(c, &m.PrefixLock)
-		codec.Int(c, &m.PrefixMode)
 	})
 }
 
