@@ -13,7 +13,20 @@ It starts at 8, above both the last peer protocol (7) and the last data format (
 | Passing on each node's active version | A later binary on an empty disk starts at its own lowest version, and would raise the whole cluster without any check. Only the two numbers that the command has set are passed on. |
 | Finalizing beside a node that is down | The command cannot tell a dead node from one that only the operator cannot reach. That one would get new formats over its open connections before it has stored the version. |
 
-**Tests.** A second binary is linked with a highest version of 9. Three nodes under the `gollard` load go to it, one goes back and forth, and the version is raised, with no attempt ended and `verify` passing.
-The previous binary is then refused on its own directory and on an empty one.
+**A hole that the handshake left.** A relayed link has no handshake, and a connection between two emptied nodes can be older than the version that one of them learns from a third.
+The other then logged new commands in a directory that still admitted the previous binary. `spec/versions.pml` finds this with `BUG_VERSION_ONLY_IN_HANDSHAKE`.
 
-**Not covered.** Version 9 has no format of its own, so no code reads `GetActive` to choose a format yet. `timers` still change only with a stop of all nodes. The two rounds have no Spin model.
+| Fix | Result |
+|---|---|
+| Close all connections when the version rises | Not built. It does not cover relays, and redials the whole cluster at each finalization. |
+| Each packet has its source's active version | The model refutes it: a node that has only prepared the version can become leader, and pass on the new entries in its log. |
+| **Each packet has its source's prepared version, which the destination stores first** | Chosen. It costs 2 bytes and two atomic loads. In an ordinary finalization, the second round never waits for a disk on the data path. |
+
+That rule alone keeps new formats from the previous binary. The first round remains so that no node can return to that binary and be cut off once new formats exist.
+
+**Tests.** A binary that was only linked with a higher number proved nothing, because it wrote no new format. The build tag `nextversion` now adds a field to heartbeats, and a counter to the replicated state that every replica compares with its leader's.
+The current binary has no decoder for either. Three and five replicas go to it, back and forth under load, with no attempt ended and `verify` passing.
+The simulator runs it with each node's activation up to 2 s apart, and again after each restart. It finds both seeded bugs within five seeds: a format that is written early, and a replica that applies by its own version.
+The simulator cannot run two binaries, so it looks for the new formats' markers in the frames instead.
+
+**Not covered.** An `identity.json` that is older than the rest of its directory admits the previous binary, which then panics on the first unknown command.

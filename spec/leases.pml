@@ -9,6 +9,10 @@
  *
  * With EXTENSION, the leader can also lengthen its lease by that many ticks and shorten it
  * again, through a log entry that the successor finds if the voter stored it before its vote.
+ *
+ * With MIXED_TIMERS, the voter and the successors are configured with SHORT_LEASE. The vote carries
+ * only the age of the last renewal, here as the rest of LEASE, and the log has the leader's duration.
+ * The first successor can log its own duration and fail, and a second one then waits for that.
  */
 #include "common.h"
 
@@ -19,6 +23,17 @@
 #define EXTENSION 0
 #define LEASE 7
 #define PIN 4
+#endif
+#define SHORT_LEASE 2
+#ifdef BUG_WAIT_FOR_OWN_LEASE
+#define AWAITED_LEASE SHORT_LEASE
+#else
+#define AWAITED_LEASE logged_lease
+#endif
+#ifdef BUG_LOWER_LEASE_BEFORE_WAIT
+#define CAN_LOWER_LEASE is_successor_elected
+#else
+#define CAN_LOWER_LEASE is_successor_open
 #endif
 #define DRIFT 1
 #ifdef BUG_NO_DRIFT_MARGIN
@@ -31,7 +46,7 @@
 #elif defined(BUG_IGNORE_EXTENSION)
 #define LEASE_WAIT reported_remainder
 #else
-#define LEASE_WAIT (reported_remainder + stored_extension)
+#define LEASE_WAIT MAX(reported_remainder + AWAITED_LEASE + stored_extension - LEASE, 0)
 #endif
 #if defined(BUG_USE_PROPOSED_EXTENSION)
 #define USABLE_EXTENSION proposed_extension
@@ -86,6 +101,7 @@ byte voter_remainder;
 bool has_voted;
 byte reported_remainder;
 byte stored_extension;
+byte logged_lease = LEASE;
 
 /* Successor. Once its table is open, the edge is lost or can end at any time. */
 bool is_successor_elected;
@@ -198,6 +214,12 @@ end:
 	:: ACTION(!has_voted, has_voted = true; reported_remainder = voter_remainder; voter_remainder = 0)
 	od
 }
+
+#ifdef MIXED_TIMERS
+active proctype run_second_successor() {
+end:	ACTION(CAN_LOWER_LEASE, logged_lease = SHORT_LEASE; wait_remaining = AWAITED_LEASE; REACH(wait_for_lowered_lease))
+}
+#endif
 
 active proctype run_successor() {
 	ACTION(has_voted,

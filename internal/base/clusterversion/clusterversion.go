@@ -7,14 +7,14 @@
 //  1. Every node stores it as State.Prepared. From then on, no binary without it opens that directory or connects to that node.
 //  2. Every node stores it as State.Activated, and starts to use its formats.
 //
-// Each handshake passes both numbers on, so a node with an old or empty disk has stored them before it receives a message.
+// Each handshake passes both numbers on, and each packet the first. So a node with an old or empty disk has stored
+// State.Prepared before it receives a message of that version, also through a relay. spec/versions.pml models this.
 //
-// A change of any format needs a new highest version, and must write the old format until State.GetActive reaches it.
+// docs/wire-protocol.md says how to change a format.
 package clusterversion
 
 import (
 	"fmt"
-	"strconv"
 	"sync"
 	"sync/atomic"
 )
@@ -25,9 +25,6 @@ type Version uint16
 // Lowest is the lowest version whose formats this binary can write. It is the highest of the previous release,
 // if that had a cluster version. The binary migrates an older data directory when it opens it.
 const Lowest Version = 8
-
-// highest is a variable so that a test can link a binary with another value.
-var highest = "8"
 
 // State is what one node knows about versions.
 type State struct {
@@ -50,11 +47,7 @@ func (p Progress) merge(other Progress) Progress {
 
 // MakeState returns the State of a node that runs this binary.
 func MakeState(progress Progress) State {
-	parsed, err := strconv.ParseUint(highest, 10, 16)
-	if err != nil {
-		panic(err)
-	}
-	return State{Lowest: Lowest, Highest: Version(parsed), Progress: progress}
+	return State{Lowest: Lowest, Highest: Highest, Progress: progress}
 }
 
 // GetActive returns the version whose formats the node writes and sends.

@@ -60,7 +60,10 @@ type Node struct {
 	IsDrained bool `yaml:"drained,omitempty"`
 }
 
-// Timers other than Demotion and Rebuild must be equal on all nodes.
+// MinHeartbeatsPerElection is the least ratio of Timers.Election to Timers.Heartbeat.
+const MinHeartbeatsPerElection = 3
+
+// Timers may differ between nodes, as during a rolling restart. No safety rule may assume that a peer has the same values.
 type Timers struct {
 	Heartbeat time.Duration `yaml:"heartbeat"`
 	// Election is the least silence after which a follower campaigns.

@@ -120,7 +120,7 @@ func (t *Timers) validate() error {
 	failoverTime := t.getFailoverTime()
 	return cmp.Or(
 		checkRange("timers.heartbeat", t.Heartbeat, time.Millisecond, MaxBreakTime/8),
-		checkRange("timers.election", t.Election, 3*t.Heartbeat, MaxBreakTime/2,
+		checkRange("timers.election", t.Election, MinHeartbeatsPerElection*t.Heartbeat, MaxBreakTime/2,
 			"below 3 x timers.heartbeat, a late heartbeat causes an election, which ends transactions (P9)"),
 		checkRange("timers.lease", t.Lease, 2*t.Heartbeat, MaxBreakTime,
 			"below 2 x timers.heartbeat, the lease lapses between renewals"),

@@ -10,6 +10,7 @@ import (
 
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/bufferpool"
+	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
@@ -48,6 +49,9 @@ type Context struct {
 	NetworkDelay time.Duration
 	// ClusterHistory identifies the cluster history of all shards that this loop leads or has a route to, or is 0 if there is none yet.
 	ClusterHistory uint64
+	// ClusterVersion is the active one, and changes only with the time. It selects the formats that this loop writes, and never
+	// how it reads a message or applies a command: other nodes activate a version earlier or later.
+	ClusterVersion clusterversion.Version
 	// Incarnation names this run of the node in the IDs of its transactions. If it is 0, each loop draws its own.
 	Incarnation uint32
 	// StartDelay is that of the oldest DeferStart. It is not part of QueueDelay, because other loops' transactions do not meet it.

@@ -73,8 +73,9 @@ type Group interface {
 	// ConfirmLeadership returns true on a sole voter. Otherwise a later Host.Flush calls done, once a quorum has
 	// answered a heartbeat that was sent after this call. It never does if the term ends first.
 	ConfirmLeadership(done func()) (isConfirmed bool)
-	// GetEarlierLeaseExpiry returns, on a leader, a monotonic time by which the leases of all earlier terms have ended.
-	GetEarlierLeaseExpiry() time.Duration
+	// GetEarlierLeaseExpiry returns, on a leader, a monotonic time by which the leases of all earlier terms have ended,
+	// if none of their leaders has relied on more than longestLease.
+	GetEarlierLeaseExpiry(longestLease time.Duration) time.Duration
 	// GetLeader returns the current term and its leader, or node 0 if that is unknown.
 	GetLeader() (node model.NodeID, term uint64)
 	// GetHistoryKey returns, on a leader, a value that differs from that of any earlier leader whose commits a recovery may have undone.

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/health"
@@ -45,6 +46,7 @@ type election struct {
 
 	silentTicks      int           // since the last message from a leader
 	lastContactTime  time.Duration // of that message
+	leaderPeriod     time.Duration // the Timers.Heartbeat of the last heartbeat's sender
 	nextCampaignTick int
 	backoffExponent  int    // grows with each candidacy that follows another
 	voteSync         uint64 // sequence number of the sync that makes the last vote durable
@@ -80,9 +82,14 @@ func (e *election) recordVote() {
 	e.postponeCampaign(voteGraceTicks)
 }
 
+// getTimeoutTicks exceeds Timers.Election while a leader with other timers sends its heartbeats too seldom for that.
+func (e *election) getTimeoutTicks() int {
+	return max(e.env.electionTicks, e.env.countTicks(config.MinHeartbeatsPerElection*e.leaderPeriod))
+}
+
 // hasLiveLeader expires two ticks before the election timeout, because the ticks of two nodes are not aligned.
 func (e *election) hasLiveLeader() bool {
-	return e.leader != 0 && e.silentTicks < max(e.env.electionTicks-1, 2)
+	return e.leader != 0 && e.silentTicks < max(e.getTimeoutTicks()-1, 2)
 }
 
 // canCampaign does not require rows: if only damaged replicas hold the newest entries, one of them must pass those on.
@@ -100,7 +107,7 @@ func (e *election) acceptsLeadership() bool {
 // getTimeoutRemainder reports whether a campaign is due before the next tick, and the time until then.
 // Only that last interval is measured by the clock, so a pause of this node cannot expire the timeout.
 func (e *election) getTimeoutRemainder() (remainder time.Duration, isDue bool) {
-	timeoutTicks := e.env.electionTicks
+	timeoutTicks := e.getTimeoutTicks()
 	if e.env.isDraining || e.env.health != health.Healthy || e.getDamage() != storage.DamageNone {
 		timeoutTicks += fallbackDelayTicks
 	}
@@ -113,7 +120,7 @@ func (e *election) getTimeoutRemainder() (remainder time.Duration, isDue bool) {
 
 // runTick runs on a replica that does not lead.
 func (e *election) runTick() {
-	if e.silentTicks > e.env.electionTicks && e.silentTicks%e.env.electionTicks == 1 {
+	if timeoutTicks := e.getTimeoutTicks(); e.silentTicks > timeoutTicks && e.silentTicks%timeoutTicks == 1 {
 		e.recovery.witnesses.queryAll() // the silence may mean that this replica was removed
 	}
 	e.silentTicks++
@@ -129,7 +136,7 @@ func (e *election) runTick() {
 
 // expireLeader skips the rest of the election timeout.
 func (e *election) expireLeader() {
-	e.silentTicks = max(e.silentTicks, e.env.electionTicks+1)
+	e.silentTicks = max(e.silentTicks, e.getTimeoutTicks()+1)
 	e.scheduleCampaign()
 }
 

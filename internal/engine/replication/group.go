@@ -49,7 +49,9 @@ func (g group) GetLeaseExpiry() time.Duration {
 	return 0
 }
 
-func (g group) GetEarlierLeaseExpiry() time.Duration { return g.driver.earlierLeases.expiry }
+func (g group) GetEarlierLeaseExpiry(longestLease time.Duration) time.Duration {
+	return g.driver.earlierLeases.renewalTime + longestLease
+}
 
 func (g group) GetLeader() (node model.NodeID, term uint64) {
 	return g.driver.election.leader, g.driver.log.getTerm()

@@ -53,7 +53,7 @@ func TestVoteAfterTheElectionDoesNotDelayTheNewLeader(t *testing.T) {
 	c.runFor(3 * c.networkDelay)
 	for _, id := range []model.NodeID{2, 3} {
 		if driver := &c.getNode(id).host.findReplica(0).driver; driver.leadership != nil {
-			require.Zero(t, driver.earlierLeases.getRemainder())
+			require.GreaterOrEqual(t, driver.earlierLeases.getRenewalAge(), c.config.Timers.Lease)
 			return
 		}
 	}

@@ -129,7 +129,7 @@ func (m *testMachine) StartLeading(term uint64) {
 	m.selectOracle()
 	m.checkInvariant(m.leadership == nil, "StartLeading without StopLeading")
 	n := m.node
-	m.leadership = &observedTerm{term: term, openTime: n.convertToClusterTime(max(n.context.Now(), m.group.GetEarlierLeaseExpiry()))}
+	m.leadership = &observedTerm{term: term, openTime: n.convertToClusterTime(max(n.context.Now(), m.group.GetEarlierLeaseExpiry(n.host.env.cluster.Timers.Lease)))}
 	m.proposalCount = 0
 	for _, other := range m.oracle.leaderships {
 		m.checkInvariant(other.term != term, "two leaders in one term")

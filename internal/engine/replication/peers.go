@@ -155,7 +155,8 @@ func (p *peerSet) sendHeartbeat(message *raftpb.Message, log *replicaLog) {
 	setSendTime(message, p.env.context.Now())
 	p.env.outbound.Heartbeat = heartbeatFields{
 		ReplicatedIndex: log.replicatedIndex, Holds: log.holds, AbsentVoters: p.absentVoters, Silences: p.silences, Displacements: p.displacements,
-		Lag: p.env.credits.getBudget(p.env.links, model.NodeID(message.To)).GetLag(),
+		Lag: p.env.credits.getBudget(p.env.links, model.NodeID(message.To)).GetLag(), Period: p.env.cluster.Timers.Heartbeat,
+		Next: makeNextHeartbeatFields(p.env.context),
 	}
 	p.sendRaftMessage(message)
 }

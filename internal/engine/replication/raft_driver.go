@@ -115,7 +115,9 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 	case raftpb.MsgHeartbeat:
 		d.earlierLeases.assumeRenewal()
 		d.election.recordLeaderContact(message.Term)
+		heartbeat.convertTicks(d.env.cluster.Timers.Heartbeat)
 		if message.Term >= d.log.getTerm() {
+			d.election.leaderPeriod = heartbeat.Period
 			d.log.replicatedIndex, d.log.holds = heartbeat.ReplicatedIndex, heartbeat.Holds
 			d.peers.displacements = append(d.peers.displacements[:0], heartbeat.Displacements...)
 		}
@@ -135,9 +137,9 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 			stream.repeatSearchProbe()
 		}
 	default:
-		// A vote that arrives after the election was not in its quorum, and its remainder may be that of this leader's own lease.
+		// A vote that arrives after the election was not in its quorum, and its renewal may be that of this leader's own lease.
 		if message.Type == raftpb.MsgVoteResp && d.leadership == nil {
-			d.earlierLeases.extendBy(received.LeaseRemainder)
+			d.earlierLeases.recordRenewal(received.RenewalAge)
 		}
 		d.flush()
 		isAdmitted = d.raft.IsRunning() && !d.log.isExcludedFromQuorum(message) && d.election.admitMessage(message)
@@ -249,7 +251,7 @@ func (d *raftDriver) scheduleResponses(responses []raftpb.Message) {
 func (d *raftDriver) routeResponse(response *raftpb.Message) {
 	response.From = uint64(d.env.self)
 	if response.To != response.From {
-		d.env.outbound.LeaseRemainder, d.env.outbound.Receipt = d.earlierLeases.getRemainder(), d.env.syncs.receipt
+		d.env.outbound.RenewalAge, d.env.outbound.Receipt = d.earlierLeases.getRenewalAge(), d.env.syncs.receipt
 		d.peers.sendRaftMessage(response)
 		return
 	}

@@ -39,6 +39,9 @@ type heartbeatFields struct {
 	Displacements   []displacement
 	// Lag is credit.LagBudget.GetLag for the node of the follower.
 	Lag time.Duration
+	// Period is the leader's Timers.Heartbeat, and thus the length of the ticks in Silences and Displacements.
+	Period time.Duration
+	Next   nextHeartbeatFields
 	// The remaining fields describe the follower.
 	AcceptsLeadership bool
 	IsOccupied        bool
@@ -48,6 +51,17 @@ type heartbeatFields struct {
 	TokenIssuer       model.NodeID // see peerSet.findTokenIssuer
 }
 
+// convertTicks changes the tick counts to ticks of ownPeriod.
+func (f *heartbeatFields) convertTicks(ownPeriod time.Duration) {
+	convertCount := func(tickCount *int) { *tickCount = int(time.Duration(*tickCount) * f.Period / ownPeriod) }
+	for index := range f.Silences {
+		convertCount(&f.Silences[index].TickCount)
+	}
+	for index := range f.Displacements {
+		convertCount(&f.Displacements[index].RemainingTicks)
+	}
+}
+
 func (f *heartbeatFields) Code(c *codec.Codec) {
 	codec.Int(c, &f.ReplicatedIndex)
 	codec.Slice(c, &f.Holds, codec.Struct[memberHold])
@@ -55,6 +69,7 @@ func (f *heartbeatFields) Code(c *codec.Codec) {
 	codec.ReusedSlice(c, &f.Silences, codec.Struct)
 	codec.ReusedSlice(c, &f.Displacements, codec.Struct)
 	codec.Int(c, &f.Lag)
+	codec.Int(c, &f.Period)
 	codec.Bool(c, &f.AcceptsLeadership)
 	codec.Bool(c, &f.IsOccupied)
 	codec.Int(c, &f.Damage)
@@ -62,6 +77,7 @@ func (f *heartbeatFields) Code(c *codec.Codec) {
 	codec.Int(c, &f.Copy.Sender)
 	codec.Int(c, &f.Health)
 	codec.Int(c, &f.TokenIssuer)
+	f.Next.Code(c)
 }
 
 // raftMessage is the wire form of a raftpb.Message. The link supplies From and To.
@@ -69,10 +85,10 @@ type raftMessage struct {
 	Cookie    uint64
 	Message   raftpb.Message
 	Heartbeat heartbeatFields // only in MsgHeartbeat and MsgHeartbeatResp
-	// LeaseRemainder, only in MsgVoteResp, is the time until the voter's leaseBound expires.
-	LeaseRemainder time.Duration
-	Receipt        syncReceipt // only in MsgAppResp
-	isUrgent       bool        // encoded as the kind
+	// RenewalAge, only in MsgVoteResp, is the time since the voter's leaseBound.renewalTime.
+	RenewalAge time.Duration
+	Receipt    syncReceipt // only in MsgAppResp
+	isUrgent   bool        // encoded as the kind
 	// entryBuffer backs the Entries of all messages decoded since releaseEntries.
 	entryBuffer []raftpb.Entry
 }
@@ -110,7 +126,7 @@ func (m *raftMessage) Code(c *codec.Codec) {
 		m.Heartbeat.Code(c)
 	case raftpb.MsgVoteResp:
 		codec.Bool(c, &message.Reject)
-		codec.Int(c, &m.LeaseRemainder)
+		codec.Int(c, &m.RenewalAge)
 	case raftpb.MsgAppResp:
 		m.Receipt.Code(c)
 		fallthrough

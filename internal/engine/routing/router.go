@@ -252,7 +252,7 @@ func (r *Router) HandleLeaderInfo(from model.NodeID, info *wire.LeaderInfo) {
 	case info.Epoch < route.epoch && r.context.Now() < route.earlierLeaseExpiry:
 	case !route.isReady || info.OpenIndex > route.openIndex:
 		if info.Epoch > route.epoch {
-			route.earlierLeaseExpiry = r.context.Now() + r.cluster.Timers.Lease + r.cluster.Timers.GetMaxLeaseExtension()
+			route.earlierLeaseExpiry = r.context.Now() + config.MaxBreakTime // The earlier leader may have other timers.
 		}
 		if route.leader != 0 && !isFromLeader && route.hasUnconfirmedSend { // Its loss would reset only the link to the previous leader.
 			route.hasDroppedMessages = true

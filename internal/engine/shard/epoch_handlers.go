@@ -35,6 +35,12 @@ func init() {
 		r.state.leaseExtension = decodeBody(r.buffers, body, new(stored.LeaseExtensionBody)).Extension
 		return nil
 	}, stored.SetLeaseExtension)
+	setApplier(func(r *replica, kind stored.Kind, _ model.TxnID, body []byte) error {
+		if lease := decodeBody(r.buffers, body, new(stored.LeaseBody)).Lease; kind == stored.SetLease || lease > r.state.longestLease {
+			r.state.longestLease = lease
+		}
+		return nil
+	}, stored.RaiseLease, stored.SetLease)
 	setApplier(func(r *replica, _ stored.Kind, _ model.TxnID, body []byte) error {
 		r.state.epoch = decodeBody(r.buffers, body, new(stored.EpochBody)).Epoch
 		return nil

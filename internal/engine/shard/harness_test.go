@@ -29,7 +29,7 @@ func (fakeGroup) GetLeaseExpiry() time.Duration { return time.Hour }
 
 func (fakeGroup) ConfirmLeadership(func()) bool { return true }
 
-func (fakeGroup) GetEarlierLeaseExpiry() time.Duration { return 0 }
+func (fakeGroup) GetEarlierLeaseExpiry(time.Duration) time.Duration { return 0 }
 
 func (fakeGroup) GetLeader() (model.NodeID, uint64) { return 1, 1 }
 

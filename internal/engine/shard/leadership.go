@@ -77,11 +77,10 @@ func (r *replica) Close() {
 	r.set.replicas[r.id] = nil
 }
 
-func (r *replica) proposeOpen() { r.proposeCommand(stored.Open, &stored.OpenBody{Term: r.term}) }
-
-// proposeCommand proposes a command of a leader that has no table.
-func (r *replica) proposeCommand(kind stored.Kind, body codec.Value) {
-	r.group.Propose(r.buffers.encodeEntry(r.context.NextTimestamp(), kind, body))
+// proposeOpen logs this node's lease before a table can rely on it, because the next leader may have other timers.
+func (r *replica) proposeOpen() {
+	entry := r.buffers.encodeEntry(r.context.NextTimestamp(), stored.RaiseLease, &stored.LeaseBody{Lease: r.cluster.Timers.Lease})
+	r.group.Propose(stored.AppendCommand(entry, &r.buffers.codec, stored.Open, model.TxnID{}, &stored.OpenBody{Term: r.term}))
 }
 
 func (b *buffers) encodeEntry(clockBound model.Timestamp, kind stored.Kind, body codec.Value) []byte {
@@ -95,7 +94,7 @@ func (r *replica) openTable(openIndex uint64, image *stored.TableImage) {
 func (r *replica) openRestoredTable(openIndex uint64, content restoredLocks) {
 	r.context.ObserveTimestamp(r.state.clockBound)
 	r.table, r.tableOpenTime = newTable(r, openIndex, content), r.context.Now()
-	r.departure = nil
+	r.departure, r.table.proposer.next = nil, r.state.next
 	r.set.workingSets[r.id] = makeWorkingSet(r.table)
 	r.table.restoreImage(content.image)
 	for _, txn := range collectSortedIDs(r.state.decisions.Keys) {
@@ -129,7 +128,8 @@ func (r *replica) handleOpenApplied(term uint64, handover []byte, handoverParts 
 		return nil
 	}
 	extension := seededbug.SelectValue(seededbug.IgnoreLeaseExtension, r.state.leaseExtension, 0)
-	delay := max(r.group.GetEarlierLeaseExpiry()+extension-r.context.Now(), 1)
+	lease := seededbug.SelectValue(seededbug.WaitForOwnLease, r.state.longestLease, r.cluster.Timers.Lease)
+	delay := max(r.group.GetEarlierLeaseExpiry(lease+extension)-r.context.Now(), 1)
 	r.startOpening(previous, delay)
 	return nil
 }

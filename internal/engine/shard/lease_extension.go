@@ -32,6 +32,9 @@ type leaseExtender struct {
 	// neededUntil delays a decrease, so that a steady series of long pins costs one command.
 	neededUntil time.Duration
 
+	// hasLoweredLease is set once this table has proposed stored.SetLease.
+	hasLoweredLease bool
+
 	// lastBaseExpiry and lastRenewalAge are from the last check that found a renewed lease.
 	lastBaseExpiry, lastRenewalAge time.Duration
 	// heartbeatDelay is the round trip to a quorum, in whole heartbeat periods.
@@ -45,7 +48,11 @@ func (e *leaseExtender) isQuorumSlow() bool {
 
 // getExpiry returns the time until which no other table of the shard can open, or 0.
 func (e *leaseExtender) getExpiry() time.Duration {
-	return addLeaseExtension(e.group.GetLeaseExpiry(), min(e.state.leaseExtension, e.proposed))
+	extension := min(e.state.leaseExtension, e.proposed)
+	if extension > 0 { // An earlier leader may have had other timers, and routers assume that no lease exceeds config.MaxBreakTime.
+		extension = min(extension, e.env.cluster.Timers.GetMaxLeaseExtension())
+	}
+	return addLeaseExtension(e.group.GetLeaseExpiry(), extension)
 }
 
 func addLeaseExtension(baseExpiry, extension time.Duration) time.Duration {
@@ -94,6 +101,10 @@ func (e *leaseExtender) observePin(duration time.Duration) {
 // checkLease runs once in each heartbeat period, while the table may propose.
 func (e *leaseExtender) checkLease() {
 	now, timers, baseExpiry := e.env.context.Now(), &e.env.cluster.Timers, e.group.GetLeaseExpiry()
+	if e.state.longestLease > timers.Lease && !e.hasLoweredLease { // This table exists, so all earlier leases have ended.
+		e.hasLoweredLease = true
+		e.proposer.proposeLazily(stored.SetLease, model.TxnID{}, &stored.LeaseBody{Lease: timers.Lease})
+	}
 	if baseExpiry <= e.lastBaseExpiry {
 		return // Silence is no round trip. A longer lease would only delay the failover.
 	}

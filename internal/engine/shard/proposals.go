@@ -32,6 +32,7 @@ type proposer struct {
 	group replication.Group
 
 	batch []byte
+	next  nextVersionState
 	// endedTokens are added to the next entry.
 	endedTokens stored.TokensBody
 	// isAwaited is set if a reply waits for a command in batch, and isUrgent if the abort of a victim does.
@@ -100,6 +101,7 @@ func (p *proposer) flush() {
 
 func (p *proposer) proposeBatch() {
 	if len(p.batch) > 0 {
+		p.batch = p.next.appendProposal(p.batch, p.env)
 		p.batch = p.env.buffers.appendClockBound(p.appendEndedTokens(p.batch), p.env.context.NextTimestamp())
 	}
 	if entry := p.takeBatch(); len(entry) > 0 && p.env.isCurrent {

@@ -49,11 +49,14 @@ func (r *replica) SaveState() []byte {
 	if r.state.clockBound != 0 {
 		batch = r.buffers.appendClockBound(batch, r.state.clockBound)
 	}
+	if r.state.longestLease != 0 {
+		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetLease, model.TxnID{}, &stored.LeaseBody{Lease: r.state.longestLease})
+	}
 	if r.state.leaseExtension != 0 {
 		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetLeaseExtension, model.TxnID{},
 			&stored.LeaseExtensionBody{Extension: r.state.leaseExtension})
 	}
-	batch = r.appendGeneration(batch)
+	batch = r.state.next.appendSaved(r.appendGeneration(batch), &r.buffers.codec)
 	for _, part := range r.state.handoverParts {
 		appendBody(stored.KeepHandoverPart, model.TxnID{}, part)
 	}

@@ -45,6 +45,9 @@ type replicatedState struct {
 	// clockBound is the highest Timestamp of a stored.AdvanceClock command. Without it, a power loss could set the
 	// Timestamps back, and give a reader a lock point before that of the commit that it read.
 	clockBound model.Timestamp
+	next       nextVersionState
+	// longestLease is the highest timers.lease of a leader whose table may still serve, or whose pins may still last.
+	longestLease time.Duration
 	// leaseExtension is how much longer than its Raft lease a table may serve; see leaseExtender.
 	leaseExtension time.Duration
 	// recentCommits has the commits that are not yet in system records.

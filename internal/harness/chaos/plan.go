@@ -38,6 +38,7 @@ const (
 	ClientPause       Kind = "client-pause"
 	SlowDisk          Kind = "slow-disk"
 	StalledDisk       Kind = "stalled-disk"
+	StalledRows       Kind = "stalled-rows"
 	FullDisk          Kind = "full-disk"
 	SlowSends         Kind = "slow-sends"
 	SlowRoundTrip     Kind = "slow-round-trip"
@@ -55,7 +56,7 @@ var AllKinds = []Kind{
 
 // WriteKinds lists the kinds that delay or fail the writes of a running node. They must be named, because they
 // need Linux and pass every write through this process. Name them to test handovers.
-var WriteKinds = []Kind{SlowDisk, StalledDisk, FullDisk}
+var WriteKinds = []Kind{SlowDisk, StalledDisk, StalledRows, FullDisk}
 
 // SlowNodeKinds lists the kinds that "slow-nodes" selects. They are not in AllKinds, because they pass all client traffic through this process.
 var SlowNodeKinds = []Kind{SlowSends, SlowRoundTrip, SlowLink, SlowCPU, Flapping}

@@ -2,18 +2,35 @@ package chaos
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/server/node"
 )
 
 // slowWriteDelay is added to each write and sync during SlowDisk.
 const slowWriteDelay = 450 * time.Millisecond
 
 // writeHandler delays a write or sync until it returns. A result other than 0 makes the call fail.
-type writeHandler func(isSync bool) syscall.Errno
+type writeHandler func(call writeCall) syscall.Errno
+
+// writeCall is a pending system call of a node.
+type writeCall struct {
+	isSync bool
+	// descriptorLink is the symbolic link to its file under /proc.
+	descriptorLink string
+}
+
+// isInRowsDirectory reports whether the call is for that directory of node id, or for a file in it.
+func (c writeCall) isInRowsDirectory(id model.NodeID) bool {
+	path, _ := os.Readlink(c.descriptorLink) // A process that has ended has no file.
+	return strings.Contains(path+"/", fmt.Sprintf("%d/%s/", id, node.RowsDirectoryName))
+}
 
 // writeFaults decides what happens to the nodes' writes and syncs. At most one node is affected at a time.
 type writeFaults struct {
@@ -27,24 +44,24 @@ type writeFault struct {
 }
 
 func (w *writeFaults) prepareNodeThread(id model.NodeID) error {
-	return installWriteFilter(func(isSync bool) syscall.Errno {
+	return installWriteFilter(func(call writeCall) syscall.Errno {
 		if fault := w.active.Load(); fault != nil && fault.node == id {
-			return fault.handleWrite(isSync)
+			return fault.handleWrite(call)
 		}
 		return 0
 	})
 }
 
-func (f *writeFault) handleWrite(isSync bool) syscall.Errno {
+func (f *writeFault) handleWrite(call writeCall) syscall.Errno {
 	switch {
 	case f.kind == SlowDisk:
 		select {
 		case <-f.healed:
 		case <-time.After(slowWriteDelay):
 		}
-	case f.kind == StalledDisk:
+	case f.kind == StalledDisk, f.kind == StalledRows && call.isInRowsDirectory(f.node):
 		<-f.healed
-	case !isSync:
+	case f.kind == FullDisk && !call.isSync:
 		return syscall.ENOSPC
 	}
 	return 0

@@ -33,12 +33,21 @@ func TestWriteFaultsAffectOnlyTheirNode(t *testing.T) {
 	require.NoError(t, writeByte())
 	require.GreaterOrEqual(t, time.Since(start), slowWriteDelay)
 
-	writes.startFault(StalledDisk, 1)
-	start = time.Now()
-	time.AfterFunc(2*slowWriteDelay, writes.healFault)
+	rowsDirectory := filepath.Join(t.TempDir(), "node1", "rows")
+	require.NoError(t, os.MkdirAll(rowsDirectory, 0o700))
+	table, err := os.Create(filepath.Join(rowsDirectory, "table"))
+	require.NoError(t, err)
+	writes.startFault(StalledRows, 1)
 	require.NoError(t, file.Sync())
-	require.GreaterOrEqual(t, time.Since(start), 2*slowWriteDelay)
-	require.NoError(t, file.Close())
+
+	for kind, stalledFile := range map[Kind]*os.File{StalledDisk: file, StalledRows: table} {
+		writes.startFault(kind, 1)
+		start = time.Now()
+		time.AfterFunc(2*slowWriteDelay, writes.healFault)
+		require.NoError(t, stalledFile.Sync())
+		require.GreaterOrEqual(t, time.Since(start), 2*slowWriteDelay)
+		require.NoError(t, stalledFile.Close())
+	}
 }
 
 // With --overlap the faults are declared, so the result does not depend on the speed of the handovers.

@@ -12,9 +12,11 @@ import (
 // seccompNotification is struct seccomp_notif of seccomp_unotify(2).
 type seccompNotification struct {
 	id         uint64
-	_          [8]byte
+	threadID   uint32
+	_          [4]byte
 	callNumber int32
-	_          [60]byte
+	_          [12]byte
+	arguments  [6]uint64
 }
 
 // seccompResponse is struct seccomp_notif_resp.
@@ -61,9 +63,10 @@ func serveNotifications(listener uintptr, handle writeHandler) {
 			continue
 		}
 		handlers.Go(func() {
-			response := seccompResponse{
-				id: notification.id, negatedErrno: -int32(handle(notification.callNumber != unix.SYS_PWRITE64)),
-			}
+			response := seccompResponse{id: notification.id, negatedErrno: -int32(handle(writeCall{
+				isSync:         notification.callNumber != unix.SYS_PWRITE64,
+				descriptorLink: fmt.Sprintf("/proc/%d/fd/%d", notification.threadID, notification.arguments[0]),
+			}))}
 			if response.negatedErrno == 0 {
 				response.flags = unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE
 			}

@@ -53,12 +53,12 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 		l.scheduleDiskCompletion(done)
 	}
 	l.context.WriteSpillFile = l.writeSpillFile
-	l.heartbeats = scheduler.NewHeartbeatRepeater(n.cluster.Timers)
+	l.heartbeats = scheduler.NewHeartbeatRepeater(n.settings.cluster.Timers)
 	l.updateTime()
 	log, store, retained := l.openStorage()
 	var err error
 	l.engine, err = engine.New(engine.Options{
-		Context: l.context, Cluster: n.cluster, Log: log, Store: store, RetainedLogs: retained, Registry: n.registry, History: n.history, Events: l.sink,
+		Context: l.context, Cluster: n.settings.cluster, Log: log, Store: store, RetainedLogs: retained, Registry: n.registry, History: n.history, Events: l.sink,
 		GetRunQueueWait: func() health.RunQueueWait {
 			steal := health.CPUSliceTime * time.Duration(n.stolenPercent) / time.Duration(100-n.stolenPercent)
 			wait := time.Duration(n.competitorCount)*health.CPUSliceTime + steal
@@ -179,6 +179,7 @@ func (l *eventLoop) wakeUpAt(wakeTime time.Duration) {
 
 func (l *eventLoop) updateTime() {
 	l.context.SetTime(l.clock.readMonotonic(l.now), l.clock.readWall(l.now))
+	l.context.ClusterVersion = l.getClusterVersion()
 }
 
 func (l *eventLoop) runIteration() {

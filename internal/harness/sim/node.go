@@ -22,6 +22,7 @@ type node struct {
 	backup   *memstore.Disk
 	registry replication.MemoryRegistry
 	history  replication.NodeHistory // replaced at each start
+	settings processSettings         // of the running process
 	loops    []*eventLoop            // nil while no process runs
 	// recoveredTimestamp is that of the last event record that has survived a crash.
 	recoveredTimestamp model.Timestamp
@@ -56,7 +57,7 @@ func (n *node) startProcess() {
 		return
 	}
 	n.tracef("node %d starts", n.id)
-	n.history = new(nodehistory.State)
+	n.history, n.settings = new(nodehistory.State), n.drawSettings()
 	n.resetClock()
 	n.disk.SetStalled(n.isDiskStalled)
 	loopCount := n.random.drawInt(1, n.plan.maxLoopCount)

@@ -41,6 +41,9 @@ type world struct {
 	// confirmedEnds has the results of recordReportedOutcome.
 	confirmedEnds map[model.TxnID]model.Outcome
 
+	// selectTimers, if set, replaces the timers of cluster at each start of a process.
+	selectTimers func(model.NodeID, randomSource) config.Timers
+
 	// onRecord and onBrokenCycle, if set, see each event record and the lifetime of each cycle.
 	onRecord      func(*eventlog.Record)
 	onBrokenCycle func(lifetime time.Duration)
@@ -129,10 +132,12 @@ func (w *world) pollUntil(timeout time.Duration, isDone func() bool) bool {
 }
 
 func (w *world) startCluster() {
+	const creationTicks = 7 // a new group first waits for witnesses that it already exists
+	var creationTime time.Duration
 	for _, n := range w.nodes {
 		n.startProcess()
+		creationTime = max(creationTime, creationTicks*n.settings.cluster.Timers.Heartbeat)
 	}
-	const creationTime = 700 * time.Millisecond // a new group first waits for witnesses that it already exists
 	if !w.pollUntil(creationTime+config.MaxBreakTime, func() bool { return w.countServingShards() == w.plan.shardCount }) {
 		w.reportViolation(Liveness, "%d of %d shards serve after start-up", w.countServingShards(), w.plan.shardCount)
 	}

@@ -12,24 +12,26 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/clusterversion"
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/operator/localcluster/clustertest"
 )
 
-var nextVersion = clusterversion.MakeState(clusterversion.Progress{}).Highest + 1
+const nextVersion = clusterversion.Highest + 1
 
-// buildNextRelease returns a binary that also supports nextVersion.
+// buildNextRelease returns a binary that also supports nextVersion, in which a heartbeat and the Raft commands have other formats.
+// The current binary refuses such a heartbeat, and panics on such a command in its log or its checkpoint.
 func buildNextRelease(t *testing.T) string {
-	const module = "github.com/edgechase/edgechase"
 	path := filepath.Join(t.TempDir(), "edgechase")
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", path,
-		fmt.Sprintf("-ldflags=-w -X %s/internal/base/clusterversion.highest=%d", module, nextVersion), module+"/cmd/edgechase").CombinedOutput()
+		"-ldflags=-w", "-tags", "nextversion", "github.com/edgechase/edgechase/cmd/edgechase").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return path
 }
 
 func (f *fixture) installBinary(path string, ids ...model.NodeID) {
 	for _, id := range ids {
+		f.operate("check-stop", "--node", fmt.Sprint(id))
 		require.NoError(f.t, f.StopNodes(id))
 		f.SetNodeExecutable(id, path)
 		require.NoError(f.t, f.StartNodes(id))
@@ -57,6 +59,33 @@ func TestRollingRestartUpgradesAndReturnsWithoutEndingATransaction(t *testing.T)
 		require.Contains(t, f.runStatus().Stdout, `"cluster finalize-upgrade" activates it`)
 		require.Contains(t, f.operate("finalize-upgrade"), fmt.Sprintf("cluster version %d is active", nextVersion))
 		require.NotContains(t, f.runStatus().Stdout, "finalize-upgrade")
+		f.installBinary(next, 1, 2, 3) // reads the new formats from the disks
+	})
+}
+
+// The timers change in the same restarts. Node 1 stays down until it is demoted, and restarts again after the activation.
+func TestRollingRestartOfFiveReplicasChangesVersionAndTimersAcrossADemotion(t *testing.T) {
+	current, next := clustertest.BuildBinary(t), buildNextRelease(t)
+	f := startFixture(t, 5, func(cluster *config.Cluster) {
+		cluster.Replicas, cluster.InitialReplicaCount, cluster.Timers.Demotion = 5, 5, 2*time.Second
+	})
+	f.runWithoutAborts(func() {
+		for _, id := range f.ListNodeIDs() {
+			changed := f.loadConfig(f.getConfigPath(id))
+			changed.Timers.Heartbeat, changed.Timers.Election, changed.Timers.Lease = 150*time.Millisecond, 600*time.Millisecond, 700*time.Millisecond
+			changed.Timers.Coordinator, changed.Timers.Unavailable = 4*time.Second, 8*time.Second
+			require.NoError(t, changed.Save(f.getConfigPath(id)))
+			f.installBinary(next, id)
+		}
+		require.NoError(t, f.StopNodes(1))
+		require.Equal(t, 1, f.runOperation("finalize-upgrade").ExitStatus)
+		time.Sleep(2 * f.Config.Timers.Demotion)
+		f.SetNodeExecutable(1, current)
+		require.NoError(t, f.StartNodes(1))
+		f.operate("wait")
+		f.installBinary(next, 1)
+		f.operate("finalize-upgrade")
+		f.installBinary(next, 1, 2)
 	})
 }
 

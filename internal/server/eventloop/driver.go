@@ -12,7 +12,10 @@ type driver struct{ *Loop }
 
 func (driver) ReadClock() time.Duration { return readQueueClock() }
 
-func (d driver) UpdateTime() { d.Context.SetTime(readClockPair(readClock)) }
+func (d driver) UpdateTime() {
+	d.Context.SetTime(readClockPair(readClock))
+	d.Context.ClusterVersion = d.group.version.GetState().GetActive()
+}
 
 func (d driver) CollectInput(isUrgentOnly bool) {
 	if !isUrgentOnly || d.inbox.hasUrgentInput.Load() {

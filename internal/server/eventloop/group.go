@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/scheduler"
@@ -42,6 +43,7 @@ type Group struct {
 	Loops []*Loop
 
 	node         model.NodeID
+	version      *clusterversion.Tracker
 	logger       *slog.Logger
 	network      Network
 	routedFrames sync.Pool
@@ -57,8 +59,8 @@ type Group struct {
 }
 
 // NewGroup returns loopCount loops, which queue their input until Start.
-func NewGroup(node model.NodeID, loopCount int, cluster *config.Cluster, logger *slog.Logger) *Group {
-	g := &Group{node: node, logger: logger, stopping: make(chan struct{})}
+func NewGroup(node model.NodeID, loopCount int, cluster *config.Cluster, version *clusterversion.Tracker, logger *slog.Logger) *Group {
+	g := &Group{node: node, version: version, logger: logger, stopping: make(chan struct{})}
 	g.routedFrames.New = func() any { return new(routedFrame) }
 	for index := range loopCount {
 		g.Loops = append(g.Loops, newLoop(g, index, loopCount, cluster))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -23,6 +24,8 @@ const (
 
 	testTimeout = 20 * time.Second
 )
+
+var testVersion = clusterversion.NewTracker(clusterversion.State{}, nil)
 
 var testCluster = &config.Cluster{InitialNodeCount: 1, Timers: config.Timers{Heartbeat: 100 * time.Millisecond, Election: 500 * time.Millisecond}}
 
@@ -69,7 +72,7 @@ func (r *recorder) FlushLink(peer model.NodeID, _ wire.Lane) {
 
 // newManualGroup returns a group whose iterations the test runs itself.
 func newManualGroup(loopCount int) (group *Group, machines []*recorder, network *recorder) {
-	group, network = NewGroup(localNode, loopCount, testCluster, slog.New(slog.DiscardHandler)), new(recorder)
+	group, network = NewGroup(localNode, loopCount, testCluster, testVersion, slog.New(slog.DiscardHandler)), new(recorder)
 	group.network = network
 	for index, loop := range group.Loops {
 		machines = append(machines, new(recorder))
@@ -184,7 +187,7 @@ func TestFullInboxBlocksOnlyPeers(t *testing.T) {
 }
 
 func TestRunningLoopFiresTimersMeasuresQueueDelayAndStops(t *testing.T) {
-	group := NewGroup(localNode, 2, testCluster, slog.New(slog.DiscardHandler))
+	group := NewGroup(localNode, 2, testCluster, testVersion, slog.New(slog.DiscardHandler))
 	group.Start(new(recorder), []StateMachine{new(recorder), new(recorder)})
 	loop, isLoaded := group.Loops[1], true
 	var runSlowInput func()

@@ -85,7 +85,7 @@ func (s *server) start() error {
 	s.cluster.Store(s.options.Cluster)
 	s.hadRaftLog = s.directory.hasEntry(RaftLogDirectoryName)
 	loopCount := computeLoopCount(s.options.Cluster, s.options.Node, hostCoreCount)
-	s.group = eventloop.NewGroup(s.options.Node, loopCount, s.options.Cluster, s.options.Logger)
+	s.group = eventloop.NewGroup(s.options.Node, loopCount, s.options.Cluster, s.directory.version, s.options.Logger)
 	for _, step := range []func() error{
 		s.openRegistry, s.openStorage, s.openScratchFile, s.openSpillStore, s.startRunQueueMeter,
 		s.createEngines, s.openHistoryRecord, s.createGateway, s.startLoops, s.startRecoveryRecord, s.startGateway, s.startAdmin,

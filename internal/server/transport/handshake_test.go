@@ -24,7 +24,6 @@ func TestHandshakeRefusesMismatchedDialer(t *testing.T) {
 		"initial zones":               func(options *Options) { options.Cluster.InitialZones = []string{"a", "b", "c"} },
 		"initial node count":          func(options *Options) { options.Cluster.InitialNodeCount++ },
 		"shard count":                 func(options *Options) { options.Cluster.ShardCount++ },
-		"timers":                      func(options *Options) { options.Cluster.Timers.Session++ },
 		"certificate of another node": func(options *Options) { options.Node = 3 },
 		"client certificate":          func(options *Options) { options.TLS = clientTLS },
 		"foreign certificate":         func(options *Options) { options.TLS.Certificates = foreignTLS.Certificates },
@@ -99,11 +98,11 @@ func FuzzHandshake(f *testing.F) {
 	})
 }
 
-func TestHelloAcceptsAnotherRebuildTimer(t *testing.T) {
+func TestHelloAcceptsOtherTimers(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, false)
 	changed := *cluster
-	changed.Timers.Rebuild = 0
+	changed.Timers = config.Timers{}
 	local, remote := newIdleTransport(cluster, 1), newIdleTransport(&changed, 2)
 	require.NoError(t, checkHello(local.makeHello(2, wire.LaneMain), remote.makeHello(1, wire.LaneMain)))
 }

@@ -47,7 +47,6 @@ func readGreeting(source io.Reader, usesTLS bool) error {
 // hello is what each end says about itself. It is encoded in field order, little-endian.
 type hello struct {
 	ClusterHash      uint64
-	TimersHash       uint64
 	ShardCount       uint32
 	InitialNodeCount uint32
 	From, To         model.NodeID
@@ -65,12 +64,8 @@ type hello struct {
 
 func (t *Transport) makeHello(peer model.NodeID, lane wire.Lane) hello {
 	cluster, peers := t.options.Cluster, t.peers.Load()
-	sharedTimers := cluster.Timers
-	sharedTimers.Demotion, sharedTimers.Rebuild = 0, 0 // affect no safety rule, so a rolling restart may change them
-	timers, _ := binary.Append(nil, binary.LittleEndian, sharedTimers)
 	return hello{
 		ClusterHash:      xxhash.Sum64String(fmt.Sprint(cluster.ClusterID, cluster.InitialZones, cluster.InitialReplicaCount)),
-		TimersHash:       xxhash.Sum64(timers),
 		ShardCount:       uint32(cluster.ShardCount),
 		InitialNodeCount: uint32(cluster.InitialNodeCount),
 		From:             t.options.Node,
@@ -105,8 +100,6 @@ func checkHello(local, remote hello) error {
 		return fmt.Errorf("node %d has initial_nodes %d, expected %d", remote.From, remote.InitialNodeCount, local.InitialNodeCount)
 	case versionError != nil:
 		return fmt.Errorf("version mismatch with node %d: %w", remote.From, versionError)
-	case remote.TimersHash != local.TimersHash:
-		return fmt.Errorf("node %d has different timers", remote.From)
 	case remote.From == 0 || remote.From > model.MaxNodeID || remote.From == local.From:
 		return fmt.Errorf("peer has invalid node ID %d", remote.From)
 	case remote.From != local.To:

@@ -165,6 +165,7 @@ func (l *link) makePacket(kind packetKind) packet {
 	return packet{
 		kind: kind, lane: l.lane, source: l.transport.options.Node, destination: l.peer,
 		sourceIncarnation: l.transport.incarnation, destinationIncarnation: l.peerIncarnation, acknowledged: l.receivedSequence,
+		version: l.transport.options.Version.GetState().Prepared,
 	}
 }
 

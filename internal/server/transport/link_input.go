@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 
+	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
@@ -18,6 +19,10 @@ func (l *link) receivePacket(source *connection, received *packet) {
 	l.deliveryMutex.Lock()
 	defer l.deliveryMutex.Unlock()
 	if l.filterReplaced(source, received) {
+		return
+	}
+	// A relayed link has no handshake, and a connection may be older than its peer's version. The sender repeats a dropped packet.
+	if l.transport.options.Version.Raise(clusterversion.Progress{Prepared: received.version}) != nil {
 		return
 	}
 	input := l.applyPacket(source, received)

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/edgechase/edgechase/internal/base/bufferpool"
+	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -14,7 +15,7 @@ import (
 const MaxFrameBytes = 256 << 20
 
 const (
-	packetHeaderBytes = 47
+	packetHeaderBytes = 49
 	frameLengthBytes  = 4
 	// maxBatchBytes limits the payload of a packet with more than one frame.
 	maxBatchBytes          = 64 << 10
@@ -76,7 +77,9 @@ type packet struct {
 	sourceIncarnation, destinationIncarnation uint64
 	sequence                                  uint64 // of the first frame
 	acknowledged                              uint64 // highest sequence that source has received
-	payload                                   []byte
+	// version is the prepared cluster version of source. No format in payload is later.
+	version clusterversion.Version
+	payload []byte
 }
 
 func appendHeader(buffer []byte, p *packet) []byte {
@@ -88,7 +91,8 @@ func appendHeader(buffer []byte, p *packet) []byte {
 	buffer = binary.LittleEndian.AppendUint64(buffer, p.sourceIncarnation)
 	buffer = binary.LittleEndian.AppendUint64(buffer, p.destinationIncarnation)
 	buffer = binary.LittleEndian.AppendUint64(buffer, p.sequence)
-	return binary.LittleEndian.AppendUint64(buffer, p.acknowledged)
+	buffer = binary.LittleEndian.AppendUint64(buffer, p.acknowledged)
+	return binary.LittleEndian.AppendUint16(buffer, uint16(p.version))
 }
 
 // parsePacket returns the first packet of data and its encoded size, which is 0 if data is incomplete.
@@ -115,6 +119,7 @@ func parsePacket(data []byte) (p packet, size int, err error) {
 		destinationIncarnation: binary.LittleEndian.Uint64(data[23:]),
 		sequence:               binary.LittleEndian.Uint64(data[31:]),
 		acknowledged:           binary.LittleEndian.Uint64(data[39:]),
+		version:                clusterversion.Version(binary.LittleEndian.Uint16(data[47:])),
 		payload:                data[packetHeaderBytes:size],
 	}
 	if p.kind >= kindCount || p.lane >= wire.LaneCount || max(p.source, p.destination) > model.MaxNodeID {

@@ -20,6 +20,10 @@ const (
 	AdvanceClock Kind = 51
 	// SetLeaseExtension (LeaseExtensionBody) adds to the wait of every later leader for the leases of its predecessors.
 	SetLeaseExtension Kind = 60
+	// RaiseLease (LeaseBody) precedes each Open, and has that leader's timers.lease. Later leaders wait for the highest one.
+	RaiseLease Kind = 101
+	// SetLease (LeaseBody) replaces that highest one, once the longer leases have ended.
+	SetLease Kind = 102
 )
 
 // OpenBody is the body of Open.
@@ -46,6 +50,12 @@ func (b *HandoverBody) Code(c *codec.Codec) {
 	skipSlots(c, 3)
 	codec.Bytes(c, &b.Image)
 }
+
+// LeaseBody is the body of RaiseLease and SetLease.
+type LeaseBody struct{ Lease time.Duration }
+
+// Code implements codec.Value.
+func (b *LeaseBody) Code(c *codec.Codec) { codec.Int(c, &b.Lease) }
 
 // LeaseExtensionBody is the body of SetLeaseExtension.
 type LeaseExtensionBody struct {
