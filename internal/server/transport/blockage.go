@@ -8,7 +8,7 @@ import (
 
 // A network can pass small packets and lose large ones, as with a wrong MTU. Heartbeats would then keep a leader in
 // office that can commit nothing, and pings would keep calls waiting for it. So while the frames of a main link do not
-// arrive, its node sends no control frames to that peer either. The fault becomes a partition, which every protocol handles.
+// arrive, its node exchanges no control frames with that peer either. The fault becomes a partition, which every protocol handles.
 //
 // Only the peer can tell such a link from a full one, whose acknowledgments are late, so the sender asks it on the control path.
 // See journal/blocked-links.md.
@@ -35,6 +35,9 @@ type blockage struct {
 	progressBytes        uint64
 	hasBaseline          bool
 	remainingDetourTicks int
+
+	// reportedBytes is readBytes in the last report to the peer.
+	reportedBytes uint64
 
 	// readBytes counts the input of this node's direct connections of the link. Backpressure raises it too.
 	readBytes atomic.Uint64
@@ -74,6 +77,7 @@ func (l *link) checkBlockage() {
 		state.remainingDetourTicks = 0
 	}
 	isDue, query := state.waitTicks >= firstQueryTick && state.waitTicks%queryTicks == 0, l.makePacket(kindProgressQuery)
+	query.sequence = l.queue.start.previousSequence + 1
 	l.mutex.Unlock()
 	if isDue {
 		l.sendOnControlPath(&query)
@@ -109,6 +113,10 @@ func (l *link) receiveProgressPacket(source *connection, received *packet) {
 		}
 		report := l.makePacket(kindProgressReport)
 		report.lane, report.sequence = wire.LaneControl, l.blockage.readBytes.Load()
+		if report.sequence == l.blockage.reportedBytes && received.sequence > l.receivedSequence {
+			l.transport.needsPadding.Store(true)
+		}
+		l.blockage.reportedBytes = report.sequence
 		l.transport.getLink(l.peer, wire.LaneControl).packetCount.Add(1)
 		sendReply(source, report)
 	case !l.applyAcknowledgment(received.acknowledged):
@@ -134,6 +142,8 @@ func (l *link) recordReport(readBytes uint64) {
 			"peer", l.peer, "queued_bytes", l.queue.getSize())
 	case state.waitTicks >= detourTicks:
 		state.remainingDetourTicks = detourDurationTicks
+	case readBytes == state.progressBytes && state.waitTicks <= 4*queryTicks:
+		l.transport.needsPadding.Store(true)
 	}
 }
 

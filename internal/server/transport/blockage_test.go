@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -80,7 +81,8 @@ func TestHeartbeatsStopWhileFramesCannotArrive(t *testing.T) {
 				f.sendFrame(wire.LaneMain, 2000)
 				time.Sleep(1200 * time.Millisecond)
 				require.Zero(t, f.countHeartbeats(time.Minute))
-				require.Equal(t, []model.NodeID{2}, f.sender.GetStats().BlockedNodes)
+				expected := slices.DeleteFunc([]model.NodeID{2, 3}, func(peer model.NodeID) bool { return !isLost(1, int(peer)) })
+				require.Equal(t, expected, f.sender.GetStats().BlockedNodes)
 
 				f.healAll()
 				time.Sleep(time.Second)
@@ -101,4 +103,43 @@ func TestHeartbeatsContinueWhileAnotherNodeCanRelayTheFrames(t *testing.T) {
 			require.EqualValues(t, frameCount, f.received.counts[wire.LaneMain].Load())
 		}
 	})
+}
+
+// Only the link between node 3 and the faulty node has a large frame.
+func TestHeartbeatsStopOnALinkWithOnlySmallFrames(t *testing.T) {
+	for name, test := range map[string]struct {
+		isLost   func(from, to int) bool
+		from, to model.NodeID
+	}{
+		"from the sender":   {func(from, _ int) bool { return from == 1 }, 1, 3},
+		"to the sender":     {func(_, to int) bool { return to == 1 }, 3, 1},
+		"to the receiver":   {func(_, to int) bool { return to == 2 }, 3, 2},
+		"from the receiver": {func(from, _ int) bool { return from == 2 }, 2, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startBlockageFixture(t)
+				for _, node := range f.nodes {
+					for peer := model.NodeID(1); peer <= 3; peer++ {
+						if peer != node.options.Node {
+							node.Send(peer, wire.LaneControl, []byte{byte(wire.LaneBulk)})
+							node.Send(peer, wire.LaneMain, []byte{byte(wire.LaneBulk)})
+						}
+					}
+					node.Flush()
+				}
+				time.Sleep(time.Second)
+				f.losesLargeWrites.Store(&test.isLost)
+				f.nodes[test.from-1].Send(test.to, wire.LaneMain, make([]byte, 2000))
+				f.nodes[test.from-1].Flush()
+				time.Sleep(1300 * time.Millisecond)
+				require.Zero(t, f.countHeartbeats(10*time.Second))
+
+				f.healAll()
+				time.Sleep(time.Second)
+				require.EqualValues(t, 2, f.received.counts[wire.LaneMain].Load())
+				require.InDelta(t, 10, f.countHeartbeats(time.Second), 1)
+			})
+		})
+	}
 }

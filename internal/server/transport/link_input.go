@@ -36,7 +36,9 @@ func (l *link) receivePacket(source *connection, received *packet) {
 	}
 	for rest := input.newFrames; len(rest) > 0; {
 		frame, size := parseFrame(rest)
-		handler.HandleFrame(l.peer, frame)
+		if !l.filterPadding(frame) && !l.isControlSuppressed() {
+			handler.HandleFrame(l.peer, frame)
+		}
 		rest = rest[size:]
 	}
 }

@@ -71,6 +71,7 @@ func (t *Transport) checkLinks(dials *dialer, tick int64) {
 	}
 	dials.finishTick()
 	t.sendDuePing()
+	t.sendDuePadding(links, tick)
 	if totalBytes > totalQueueFactor*t.options.MaxQueueBytes {
 		largest.mutex.Lock()
 		defer largest.mutex.Unlock()

@@ -38,7 +38,8 @@ const (
 	kindIncarnation
 	// kindReplaced answers any packet of destinationIncarnation, which its source refuses for good.
 	kindReplaced
-	// kindProgressQuery asks on the control path about the main link. A kindProgressReport has its acknowledgment, and blockage.readBytes in sequence.
+	// kindProgressQuery asks on the control path about the main link, and has its first unacknowledged sequence.
+	// A kindProgressReport has its acknowledgment, and blockage.readBytes in sequence.
 	kindProgressQuery
 	kindProgressReport
 )

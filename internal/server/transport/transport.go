@@ -70,6 +70,9 @@ type Transport struct {
 	congestion  congestionMeter
 	startTime   time.Time
 
+	needsPadding    atomic.Bool
+	nextPaddingTick int64 // belongs to the monitor goroutine
+
 	// peerIncarnations has an immutable value for each peer. Its writers hold mutex.
 	peerIncarnations [model.MaxNodeID + 1]atomic.Pointer[PeerIncarnations]
 

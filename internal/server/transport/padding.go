@@ -1,0 +1,54 @@
+package transport
+
+import (
+	"bytes"
+
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// A link with only small frames never notices a wrong MTU. Its heartbeats would keep a leader in office that the other
+// nodes cannot reach. So both ends of a link without progress exchange large frames with all their other peers.
+const (
+	// paddingBytes exceeds a jumbo frame.
+	paddingBytes = 10 << 10
+	// paddingIntervalTicks is the least time between two such exchanges of a node.
+	paddingIntervalTicks = 40
+)
+
+// The Handler gets neither of these frames. The receiver of the first sends the second.
+var (
+	paddingRequest = bytes.Repeat([]byte{0xfd}, paddingBytes)
+	paddingReply   = bytes.Repeat([]byte{0xfe}, paddingBytes)
+)
+
+// sendDuePadding runs every tick. It omits the links that checkBlockage does, and those whose frames are already late.
+func (t *Transport) sendDuePadding(links []*link, tick int64) {
+	if !t.needsPadding.Swap(false) || tick < t.nextPaddingTick {
+		return
+	}
+	t.nextPaddingTick = tick + paddingIntervalTicks
+	for _, l := range links {
+		if l.lane == wire.LaneMain && l.direct.Load() != nil && t.linkTable[l.peer][wire.LaneControl].Load() != nil {
+			l.sendPadding(paddingRequest)
+		}
+	}
+}
+
+func (l *link) sendPadding(frame []byte) {
+	l.mutex.Lock()
+	if l.blockage.waitTicks < 2*queryTicks {
+		l.queue.pushFrame(frame)
+		l.blockage.waitTicks = 2*queryTicks - 1 // The fault is already that old, so the first query is due.
+	}
+	l.mutex.Unlock()
+	l.flushQueue()
+}
+
+// filterPadding reports whether frame is padding, and answers a request.
+func (l *link) filterPadding(frame []byte) bool {
+	isRequest := bytes.Equal(frame, paddingRequest)
+	if isRequest {
+		l.sendPadding(paddingReply)
+	}
+	return isRequest || bytes.Equal(frame, paddingReply)
+}
