@@ -17,5 +17,20 @@ A link now stays on its detour for 10 s. The first version also stayed on a deto
 **Measured.** Eight clusters of three nodes in network namespaces, with one bridge port at 1,500 of 9,000 bytes: all 96 shards committed 12 s after the fault.
 `chaos --faults black-hole`, four nodes on four cores, 10 KB rows, ten faults, one run: no violation. In six faults, all elections began within 1.4 to 1.8 s. One fault was shorter than that.
 
-**What remains.** In the other three, links were blocked only after 2.6 s or never, and the slowest failover took 3.6 s. The probable cause is the limit of 8,960 bytes: TLS begins each connection with small records,
-so every redial passes some tens of KB, which counts as progress. Such a link is very slow rather than blocked. The simulator has no transport, so it covers only the resulting partition.
+**Failovers of up to 4.5 s.** The first guess was TLS, which begins each connection with short records, so that each redial passes some tens of KB. That was the lesser cause.
+The main one was a leader that could not *receive* large frames. A follower that led nothing sent it only acknowledgments, so their link was never blocked, and the leader kept a quorum while no other coordinator reached it.
+
+The same 15 faults of `chaos --faults black-hole --seed 1`, one run each, on a loaded machine:
+
+| Change | The slowest four failovers, in ms |
+|---|---|
+| None | 4,457, 2,577, 2,410, 2,058 |
+| Full TLS records alone | 4,120, 2,806, 2,411, 2,005 |
+| Padding alone, and a blocked link also drops the control frames that it receives | 2,437, 1,960, 1,902, 1,819 |
+| Both | 1,954, 1,942, 1,925, 1,869 |
+
+Padding means that both ends of a link without progress exchange a large frame with each other peer. Blaming the receiver without that test was rejected: a sender with the wrong MTU would silence all its peers.
+
+**What remains.** On six cores of their own, clusters of three and four nodes had 19 faults that lasted over 2 s and hit a leader. In 18, all shards had failed over within 1.54 to 1.97 s.
+In the last, no frame was large for 3.5 s, and commits continued. Seven shards then began their elections within 1.85 s, and one after 2.4 s, with the fault just healed. On the loaded machine, 2 of 17 took 2.1 and 2.4 s.
+A leader that can still send has up to 1.15 s until its links are blocked, 0.7 s until it steps down, and the rest of its lease, so there is no margin. The simulator has no transport, so it covers only the resulting partition.

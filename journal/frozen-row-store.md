@@ -12,6 +12,9 @@ the node is `disk-stalled`, and its replicas are not usable for `status`, `check
 counts as the node's sync latency. The node is then avoided like one with a frozen log: its leaders move with their locks, and [no commit waits for it](lag-budget.md).
 Treating it as `timers.disk_stall` does was rejected, because that ends terms after 5 s and loses the locks.
 
+**Measured** with `chaos --faults stalled-rows`, three nodes, 300 transactions a second with rows of 10 KB: the leaders had moved 2.2 to 2.6 s after the freeze, and up to 3.3 s on a loaded machine.
+The node notices nothing before its next checkpoint, and commits meanwhile. No transaction ended, and the slowest took 1.23 s.
+
 **Limit.** The node still takes entries at the lowest rate that debt allows, 256 KiB/s from each event loop of a leader, so its log and memory grow until the thaw.
 
 **Tests.** `TestStalledDiskBlocksTheProbe`, `TestProbesFinishDuringALongCheckpoint`, `TestNodeIsReadyOnlyWithUsableVoters` and `TestNodeWithAStalledRowStoreIsDiskStalled`.
