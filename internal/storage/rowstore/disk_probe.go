@@ -12,15 +12,16 @@ func (s *Store) runDiskProbes() error {
 }
 
 // writeProbeFile ignores errors, because a disk that returns one is not stalled.
-func (s *Store) writeProbeFile() {
+func (s *Store) writeProbeFile(needsSync bool) {
 	fileSystem := s.directory.fileSystem
 	path := fileSystem.PathJoin(s.stagingDirectory, probeFile)
-	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return
 	}
-	_, _ = file.Write([]byte{0})
-	_ = file.Sync()
+	_, _ = file.WriteAt([]byte{0}, 0)
+	if needsSync {
+		_ = file.Sync()
+	}
 	_ = file.Close()
-	_ = fileSystem.Remove(path)
 }

@@ -40,6 +40,17 @@ func TestStalledDiskBlocksTheProbe(t *testing.T) {
 	require.Eventually(t, func() bool { return store.GetStats().ProbeDuration > time.Second }, time.Minute, time.Millisecond)
 }
 
+func TestFrozenFileSystemBlocksTheProbeWithoutACheckpoint(t *testing.T) {
+	t.Parallel()
+	store := openTestStore(t, makeOptions(t), errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if filepath.Base(operation.Path) == probeFile {
+			<-t.Context().Done()
+		}
+		return nil
+	})))
+	require.Eventually(t, func() bool { return store.shared.GetStats().ProbeDuration > time.Second }, time.Minute, time.Millisecond)
+}
+
 func TestProbesFinishDuringALongCheckpoint(t *testing.T) {
 	t.Parallel()
 	var probeCount atomic.Int64
