@@ -13,7 +13,8 @@ counts as the node's sync latency. The node is then avoided like one with a froz
 Treating it as `timers.disk_stall` does was rejected, because that ends terms after 5 s and loses the locks.
 
 **Measured** with `chaos --faults stalled-rows`, three nodes, 300 transactions a second with rows of 10 KB: the leaders had moved 2.2 to 2.6 s after the freeze, and up to 3.3 s on a loaded machine.
-The node notices nothing before its next checkpoint, and commits meanwhile. No transaction ended, and the slowest took 1.23 s.
+The node noticed nothing before its next checkpoint. The probe therefore now writes its byte every 0.4 s, and syncs it only during a long checkpoint: a frozen file system blocks the write itself.
+The same three faults then took 1.13 to 1.35 s. No transaction ended in either run. A device that blocks only syncs still has the earlier times.
 
 **Limit.** The node still takes entries at the lowest rate that debt allows, 256 KiB/s from each event loop of a leader, so its log and memory grow until the thaw.
 

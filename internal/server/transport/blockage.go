@@ -138,6 +138,7 @@ func (l *link) recordReport(readBytes uint64) {
 		state.progressBytes, state.waitTicks = readBytes, min(state.waitTicks, queryTicks)
 	case state.waitTicks >= blockTicks:
 		state.isBlocked.Store(true)
+		state.remainingDetourTicks = 0 // The detour has not helped, and would delay the end of the blockage.
 		l.transport.options.Logger.Warn("peer link is blocked: small packets arrive, but its frames do not; check the MTU of the path",
 			"peer", l.peer, "queued_bytes", l.queue.getSize())
 	case state.waitTicks >= detourTicks:

@@ -81,8 +81,9 @@ func TestHeartbeatsStopWhileFramesCannotArrive(t *testing.T) {
 				f.sendFrame(wire.LaneMain, 2000)
 				time.Sleep(1200 * time.Millisecond)
 				require.Zero(t, f.countHeartbeats(time.Minute))
-				expected := slices.DeleteFunc([]model.NodeID{2, 3}, func(peer model.NodeID) bool { return !isLost(1, int(peer)) })
-				require.Equal(t, expected, f.sender.GetStats().BlockedNodes)
+				// Padding tests the link to node 3 too, if that has relayed a heartbeat.
+				lossyPeers := slices.DeleteFunc([]model.NodeID{2, 3}, func(peer model.NodeID) bool { return !isLost(1, int(peer)) })
+				require.Contains(t, [][]model.NodeID{{2}, lossyPeers}, slices.Sorted(slices.Values(f.sender.GetStats().BlockedNodes)))
 
 				f.healAll()
 				time.Sleep(time.Second)

@@ -96,11 +96,6 @@ func New(listener net.Listener, options Options) *Transport {
 			return dial.OpenSocket(ctx, &net.Dialer{KeepAlive: -1}, address)
 		}
 	}
-	if options.TLS != nil {
-		// With a wrong MTU, the short first records of each redial would arrive, and hide that the link is blocked.
-		options.TLS = options.TLS.Clone()
-		options.TLS.DynamicRecordSizingDisabled = true
-	}
 	t := &Transport{options: options, incarnation: max(rand.Uint64(), 1), startTime: time.Now()}
 	t.loadStoredIncarnations()
 	t.routes = newRouteTable(options.Node, t.incarnation, &t.peers)
