@@ -179,7 +179,7 @@ func (l *eventLoop) wakeUpAt(wakeTime time.Duration) {
 
 func (l *eventLoop) updateTime() {
 	l.context.SetTime(l.clock.readMonotonic(l.now), l.clock.readWall(l.now))
-	l.context.ClusterVersion = l.getClusterVersion()
+	l.updateClusterVersion()
 }
 
 func (l *eventLoop) runIteration() {

@@ -31,9 +31,9 @@ func (n *node) drawSettings() processSettings {
 	return settings
 }
 
-func (n *node) getClusterVersion() clusterversion.Version {
-	if n.now >= n.settings.activationTime {
-		return clusterversion.Highest
+func (l *eventLoop) updateClusterVersion() {
+	l.context.ClusterVersion = clusterversion.Lowest
+	if l.now >= l.settings.activationTime {
+		l.context.ClusterVersion = clusterversion.Highest
 	}
-	return clusterversion.Lowest
 }
