@@ -387,6 +387,7 @@ Add each new entry under its subject. A test in `internal/harness/manualtest` fa
 ## Upgrades
 
 - [One cluster version](cluster-version.md)
+- [Timers that differ between nodes](mixed-timers.md)
 - [A second upgrade stopped all shards](second-upgrade.md)
 - [One node keeps the watermarks of an undone upgrade](remaining-upgrade-watermarks.md)
 - [Unknown outcomes after an upgrade with a lagging node](outcome-floor-after-an-upgrade.md)

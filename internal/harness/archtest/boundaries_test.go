@@ -71,7 +71,7 @@ func listTypesAndConstants(t *testing.T, packagePath string) (references []strin
 func TestStateMachinesUseNoIOClockOrGlobalRandomness(t *testing.T) {
 	allowedPatterns := slices.Concat(deterministicReferences,
 		listTypesAndConstants(t, "./internal/base/config"), listTypesAndConstants(t, "./internal/storage/eventlog"),
-		listTypesAndConstants(t, "./internal/base/memorybudget"))
+		listTypesAndConstants(t, "./internal/base/memorybudget"), listTypesAndConstants(t, "./internal/base/clusterversion"))
 	for _, packagePath := range deterministicPackages {
 		allowedPatterns = append(allowedPatterns, packagePath+`\.\w+`)
 	}
