@@ -85,7 +85,11 @@ hidden byte is_sufficient;
 #define LAST_VOTERS(self) VOTERS_AT(self, disk[self].last)
 #define POSITION(self, at) ((disk[self].entries[at] & 224) + (at))
 #define LAST(self) POSITION(self, disk[self].last)
+#ifdef REPEATED_MEMBERSHIP /* Each entry repeats the membership, which settles four voters. */
+#define IS_CHANGE(self, at) true
+#else
 #define IS_CHANGE(self, at) (VOTERS_AT(self, at) != VOTERS_AT(self, (at) - 1))
+#endif
 #define IS_RECOVERED(self) (memory[self].role != QUERYING && memory[self].target == 0)
 
 #include "membership_rule.h"

@@ -21,6 +21,8 @@ type durableState struct {
 	// newestMembership is the newest committed membership that this node has received.
 	// It may be ahead of the log. The node has a replica if and only if it is a member.
 	newestMembership membership
+	// unconfirmedRemoval is not stored. A restart thus equals the loss of the message that had it.
+	unconfirmedRemoval membership
 	// truncated is the last entry that the log may have dropped. A checkpoint at or after it has been
 	// durable, so rows with an older one have lost data that this log cannot replay.
 	truncated position

@@ -53,7 +53,7 @@ func (s *slot) reconcileClaim(claim *historyClaim, committed *membership) claimR
 	if s.isDisputedAtUpgrade(claim, committed) {
 		s.sealReplica(minSeal)
 	} else if claim.ID == s.state.history {
-		s.learnMembership(committed)
+		s.learnClaimedMembership(claim, committed)
 	}
 	return relationSame
 }
@@ -103,6 +103,7 @@ func (s *slot) decideFate(claim *historyClaim) generation.Fate {
 
 // setGeneration revokes all cookies, so that Raft messages and snapshots pass only between replicas of one generation.
 func (s *slot) setGeneration(next *generation.Generation) {
+	s.state.unconfirmedRemoval = membership{}
 	if s.state.generation = *next; next.IsRecovered() && s.state.seal <= next.Number {
 		s.state.clearSeal()
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/engine/recoveryplan"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 func TestOldDisksOfFormerMembersServeNothingWhileTheMembersAreDown(t *testing.T) {
@@ -26,8 +25,8 @@ func TestOldDisksOfFormerMembersServeNothingWhileTheMembersAreDown(t *testing.T)
 	c.requireConvergence()
 }
 
-// Node 1 learns of its removal from nodes 2 and 3, which have no replica either.
-func TestLastCopyOnAFormerMemberIsKeptForARecovery(t *testing.T) {
+// missRemoval lets node 1 learn of its removal from nodes 2 and 3, which have no replica either.
+func missRemoval(t *testing.T) *testCluster {
 	c := newClusterWithAddedNodes(t)
 	c.crashNodes(1)
 	c.waitUntil(5*time.Second, c.areAllShardsServing)
@@ -35,12 +34,24 @@ func TestLastCopyOnAFormerMemberIsKeptForARecovery(t *testing.T) {
 	c.moveAllShards(4, 5, 6)
 	c.runFor(time.Second)
 	c.crashNodes(4, 5, 6)
-	c.restartAfter(keepDisk, 1)
-	c.runFor(3 * time.Second)
-	require.False(t, c.areAllShardsServing())
-	plan := c.planRecovery()
-	require.Len(t, plan.Shards, 1)
-	knownissue.ExpectFailure(t, "A former member deletes the last copy of a shard", func(t require.TestingT) {
-		require.Equal(t, recoveryplan.LossCertain, plan.Shards[0].Loss)
-	})
+	for range 2 {
+		c.restartAfter(keepDisk, 1)
+		c.runFor(3 * time.Second)
+		require.False(t, c.areAllShardsServing())
+		require.False(t, c.getNode(1).getFirstReplica().log.isEmpty())
+	}
+	return c
+}
+
+func TestLastCopyOnAFormerMemberIsKeptForARecovery(t *testing.T) {
+	c := missRemoval(t)
+	require.EqualValues(t, 1, c.recoverShards(recoveryplan.LossCertain).Source)
+	c.requireReturn()
+}
+
+func TestFormerMemberDeletesItsCopyOnceAMemberConfirmsTheRemoval(t *testing.T) {
+	c := missRemoval(t)
+	c.restartAfter(keepDisk, 4)
+	c.waitUntil(time.Second, func() bool { return c.getNode(1).host.findReplica(0) == nil })
+	c.requireReturn()
 }

@@ -108,6 +108,9 @@ func (r *recovery) runTick() {
 	if r.isRefused && r.isDataLost() && r.env.tickCount%r.env.electionTicks != 0 {
 		return
 	}
+	if removal := r.log.state.findUnconfirmedRemoval(); removal != nil {
+		r.witnesses.queryNodes(removal.listMembers())
+	}
 	r.witnesses.queryAll()
 	r.witnesses.searchForGroup()
 	r.evaluateReports()
@@ -172,7 +175,7 @@ func (r *recovery) hasRevoked() bool {
 
 func (r *recovery) evaluateReports() {
 	r.isUncreated = false
-	if r.phase == rejoin.PhaseComplete || r.log.state.seal != 0 {
+	if r.phase == rejoin.PhaseComplete || r.log.state.seal != 0 || r.log.state.findUnconfirmedRemoval() != nil {
 		return
 	}
 	r.witnesses.updateUnheardVoters()

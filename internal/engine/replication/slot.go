@@ -162,7 +162,9 @@ func (s *slot) handleQuery(from model.NodeID, message *query) {
 		History:   s.getHistoryClaim(), ClusterHistory: s.env.history.GetCluster(), IsConflict: isConflict,
 		Watermark: s.env.history.GetWatermark(s.shard, computeWatermarkKey(message.History.ID, &message.History.Generation)),
 	}
-	if s.replica != nil && !isConflict && !isOutsider {
+	if removal := s.state.findUnconfirmedRemoval(); removal != nil {
+		answer.Membership = *removal
+	} else if s.replica != nil && !isConflict && !isOutsider {
 		s.replica.answerQuery(from, message, &answer)
 	}
 	s.env.sendMessage(from, s.shard, &answer)
