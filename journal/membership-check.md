@@ -19,9 +19,10 @@ No run lost a commit or gave a wrong row. Three runs of `chaos --overlap` added 
 
 | Bug | Fix | Rejected |
 |---|---|---|
-| Four voters forgot in a restart of all that they had been five. A crash beside a dead one then stopped 6 of 12 shards. | The leader commits the membership again. | Storing the flag needs another format, and a copy would have to carry it. |
+| Four voters forgot in a restart of all that they had been five. A crash beside a dead one then stopped 6 of 12 shards. | The leader commits the membership again (`REPEATED_MEMBERSHIP` in the model). | Storing the flag needs another format, and a copy would have to carry it. |
 | A copy that did not fit filled its receiver's disk. The abort waited for the blocked write, so the files stayed. | The import ends at a reserve of free space, and the receiver backs off. | The size in the offer is an estimate, and unknown for the first seconds. |
 | A promoted learner with the only log never campaigned if it still named its leader. | It uses the committed membership once that leader is silent. | |
+| Found by another check: a node that had missed its removal deleted the last copy on the word of another former member. | It stops, passes the membership on, and deletes its data only for a log that has committed that. | Ignoring the word lets old disks serve. A seal would outlast a later addition of the node, and pass nothing on. |
 
 **Not fixed.** At 1 Mbit/s with one queue for all lanes, 11 of 40 seeds end a transaction as `LOCK_LOST`. The leader hears no heartbeat response for 700 ms, and steps down before its lock table has moved.
 That is a partition to all who observe it. A longer timeout would delay every failover.
