@@ -23,5 +23,9 @@ Each part has its own hot rows, so more parts make the load flatter than one Zip
 | A node returns with an empty disk at 100 s | It received 5.2 GB in 46 s, at 120-126 MiB/s. Commits fell to 4,400-10,000 a second, the worst window of a part was 49-97% late, and the backlog ended 65 s after the fault. |
 
 **What stands in the way.** Three nodes serve all misses during the rebuild, with about 2,400 reads a second each. The copy's reads raise that to the cap of 3,000.
-Bulk reads may have half as many operations in flight as the misses, whatever those wait. A copy that yielded to misses would take longer, and was not built.
+Bulk reads may have half as many operations in flight as the misses, whatever those wait.
 At a lower rate, or with more nodes per rebuild, the sources have more to spare; neither was measured on these machines.
+
+**Failed attempt: no such minimum during a copy.** On four other machines at 9,000 a second, the copy still ran at 92-119 MiB/s, so the change was reverted. That run was worse for another reason, and left a backlog:
+one machine led no shard from the start, so two served nearly all misses. One of those then had 22 leaders and reads of 5-10 ms at its cap, while others had 13 and 5 leaders, and reads of 1-3 ms.
+**The balancer ignores read operations,** although a leader's misses move with it. That is the next thing to build here.

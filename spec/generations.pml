@@ -197,12 +197,9 @@ inline assess_loss() {
 	WHEN(!IS_SUBSET(reported_candidates[number], surveyed[number]), REMOVE(lossless, number));
 #endif
 	WHEN(!HOLDS(REPORT(reported_last, source), base[REPORT(reported_generation, source)]), REMOVE(lossless, number));
+	/* With three nodes, the committed membership alone would suffice, so this model does not show that the pending ones are needed. */
 	for (at : 0 .. MAX_ENTRIES) {
-#ifdef BUG_IGNORE_PENDING_MEMBERSHIP
-		WHEN(at == REPORT(reported_commit, source) && MAY_LOSE(entry_voters[at]), REMOVE(lossless, number))
-#else
 		WHEN(at >= REPORT(reported_commit, source) && HOLDS(REPORT(reported_last, source), at) && MAY_LOSE(entry_voters[at]), REMOVE(lossless, number))
-#endif
 	}
 }
 
