@@ -91,6 +91,57 @@ func receivePayment(ctx context.Context, store *client.Client, transferID, custo
 	return err // After client.ErrOutcomeUnknown, call again with the same arguments.
 }
 
+var errOverlap = errors.New("the container is already rented")
+
+// rentContainer reserves container from firstDay through lastDay.
+func rentContainer(ctx context.Context, store *client.Client, container, customer string, firstDay, lastDay int) error {
+	prefix, name := "{"+container+"}rental/", fmt.Sprintf("%s/%04d", container, firstDay)
+	return store.RunTransaction(ctx, client.TxnOptions{Label: "rent " + name}, func(txn *client.Txn) error {
+		// Only the last rental that begins by lastDay can overlap. A key has a rental's first day, and the value its last.
+		rentals, err := txn.ScanForUpdate(ctx, prefix, client.ScanOptions{End: fmt.Sprintf("%s%04d", prefix, lastDay+1), Descending: true, Limit: 1})
+		if err != nil {
+			return err
+		}
+		value := fmt.Appendf(nil, "%04d", lastDay)
+		if len(rentals) > 0 && string(rentals[0].Value) >= fmt.Sprintf("%04d", firstDay) {
+			return errOverlap
+		}
+		_, err = txn.CommitSteps(ctx, []client.Step{
+			client.Put(fmt.Sprintf("%s%04d", prefix, firstDay), value),
+			client.Put("{"+customer+"}container/"+name, value),
+			client.Put("{invoices}job/"+name, []byte(strconv.Itoa(lastDay-firstDay+1))),
+		})
+		return err
+	})
+}
+
+// listRentals reads the index of customer.
+func listRentals(ctx context.Context, store *client.Client, customer string) (rentals []client.KeyValue, err error) {
+	err = store.RunTransaction(ctx, client.TxnOptions{Label: "list " + customer}, func(txn *client.Txn) error {
+		rentals, err = txn.Scan(ctx, "{"+customer+"}container/", client.ScanOptions{})
+		return err
+	})
+	return rentals, err
+}
+
+// sendInvoices runs jobs until it finds no free one.
+func sendInvoices(ctx context.Context, store *client.Client) (err error) {
+	for hasJob := true; hasJob && err == nil; {
+		err = store.RunTransaction(ctx, client.TxnOptions{Label: "invoice"}, func(txn *client.Txn) error {
+			jobs, err := txn.ScanForUpdate(ctx, "{invoices}job/", client.ScanOptions{Limit: 1}, client.WithSkipLocked())
+			if hasJob = len(jobs) > 0; !hasJob {
+				return err
+			}
+			dayCount, err := strconv.ParseInt(string(jobs[0].Value), 10, 64)
+			if err == nil {
+				_, err = txn.CommitSteps(ctx, []client.Step{client.Delete(jobs[0].Key), client.Increment("{invoices}days", dayCount)})
+			}
+			return err
+		})
+	}
+	return err
+}
+
 func printReport(ctx context.Context, store *client.Client) error {
 	snapshot, err := store.BeginSnapshot(ctx, client.SnapshotOptions{})
 	if err != nil {
@@ -118,6 +169,7 @@ func printReport(ctx context.Context, store *client.Client) error {
 	}
 	fmt.Printf("%d bookings paid %d, and the balances are %d\n", counts["booking"], sums["booking"], sums["balance"])
 	fmt.Printf("%d slots are assigned, and %s are free\n", counts["assignment"], slots.Value)
+	fmt.Printf("%d days of rent are invoiced\n", sums["days"])
 	return nil
 }
 
@@ -132,6 +184,22 @@ func createInitialRows(ctx context.Context, store *client.Client) error {
 		return nil // An earlier run created the rows.
 	}
 	return err
+}
+
+func runRentals(ctx context.Context, store *client.Client) error {
+	failures := make([]error, 5)
+	var group sync.WaitGroup
+	for day := range failures {
+		group.Go(func() {
+			if failures[day] = rentContainer(ctx, store, "C7", "acme", day, day+6); failures[day] == nil || errors.Is(failures[day], errOverlap) {
+				failures[day] = sendInvoices(ctx, store)
+			}
+		})
+	}
+	group.Wait()
+	rentals, err := listRentals(ctx, store, "acme")
+	fmt.Printf("acme has %d of %d overlapping rentals\n", len(rentals), len(failures))
+	return errors.Join(append(failures, err)...)
 }
 
 func runBookings(ctx context.Context, configPath string) error {
@@ -161,7 +229,7 @@ func runBookings(ctx context.Context, configPath string) error {
 		})
 	}
 	group.Wait()
-	if err := errors.Join(failures...); err != nil {
+	if err := errors.Join(append(failures, runRentals(ctx, store))...); err != nil {
 		return err
 	}
 	return printReport(ctx, store)

@@ -128,3 +128,36 @@ func TestRowViewsOfOneLayerAreReadInAnyOrder(t *testing.T) {
 		}
 	})
 }
+
+// Few rows exist, so most pages begin with an empty range, into which rows are written during and between the reads.
+func TestCurrentPageHasTheRowsOfItsCall(t *testing.T) {
+	runOnAllDisks(t, func(t *testing.T, disk testDisk, loop *storagetest.Loop) {
+		random, rows, pendingCount := rand.New(rand.NewPCG(7, 7)), map[string]bool{}, 0
+		replica, _ := disk.openStore().OpenReplica(3)
+		drawKey := func(keyCount int) []byte { return []byte{'a' + byte(random.IntN(keyCount))} }
+		for range 5000 {
+			key, exists := drawKey(20), random.IntN(6) == 0
+			replica.Write(key, model.Value{Exists: exists})
+			rows[string(key)] = exists
+			keys, limit := storage.KeyRange{Start: drawKey(3), End: drawKey(21)}, storage.PageLimit{RowCount: 2, ByteCount: math.MaxInt}
+			var expected storage.RowPage
+			for _, key := range slices.Sorted(maps.Keys(rows)) {
+				if rows[key] && keys.Contains([]byte(key)) {
+					expected.AddRow([]byte(key), nil, limit)
+				}
+			}
+			pendingCount++
+			replica.ReadPage(keys, limit, func(page storage.RowPage, err error) {
+				require.NoError(t, err)
+				require.Equal(t, expected, page)
+				pendingCount--
+			})
+			if random.IntN(200) == 0 {
+				loop.AwaitCallback(func(done func()) { replica.Checkpoint(nil, done) })
+			} else if random.IntN(4) == 0 {
+				loop.RunUntil(func() bool { return pendingCount == 0 })
+			}
+		}
+		loop.RunUntil(func() bool { return pendingCount == 0 })
+	})
+}

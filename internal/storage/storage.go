@@ -69,6 +69,8 @@ type Rows interface {
 	Write(key []byte, value model.Value)
 	// OpenRowView returns the user rows as of the call.
 	OpenRowView() RowView
+	// ReadPage is RowView.ReadRanges for the user rows as of the call. It is faster if deleted rows follow a start that is read often.
+	ReadPage(keys KeyRange, limit PageLimit, done func(RowPage, error))
 	// GetDirtyBytes returns the size of the writes since the last Replica.Checkpoint call.
 	GetDirtyBytes() int
 

@@ -83,13 +83,13 @@ func (r *lockReplier) readPage(prefix string, scan *wire.Scan, done func(model.V
 	}
 	limit := storage.PageLimit{RowCount: scan.MaxRows, ByteCount: model.MaxScanPageBytes}
 	finishPage := func(page storage.RowPage, err error) { done(wire.MakePageValue(page.Rows, page.HasMore), err) }
+	if !scan.IsDescending {
+		r.rows.ReadPage(keys, limit, finishPage)
+		return
+	}
 	view := r.rows.OpenRowView()
 	defer view.Close()
-	if scan.IsDescending {
-		view.ReadDescending(keys, limit, finishPage)
-	} else {
-		view.ReadRanges([]storage.KeyRange{keys}, limit, finishPage)
-	}
+	view.ReadDescending(keys, limit, finishPage)
 }
 
 // computePrefixEnd returns the least key that follows all with prefix, which starts with a {tag}.

@@ -16,6 +16,10 @@ type rowView struct {
 
 func (r *replica) OpenRowView() storage.RowView { return &rowView{replica: r, content: r.clone()} }
 
+func (r *replica) ReadPage(keys storage.KeyRange, limit storage.PageLimit, done func(storage.RowPage, error)) {
+	r.OpenRowView().ReadRanges([]storage.KeyRange{keys}, limit, done)
+}
+
 func (v *rowView) Write(key []byte, value model.Value) { v.content.writeRow(key, value) }
 
 func (v *rowView) ReadRanges(ranges []storage.KeyRange, limit storage.PageLimit, done func(storage.RowPage, error)) {

@@ -15,6 +15,8 @@ type layer struct {
 	// rows is append-only, and indexed only when a read needs it: a write causes no random memory access.
 	rows       table
 	sortedRows *sortCache
+	// emptyRanges is keyed by their starts, and used only while the layer is active.
+	emptyRanges map[string]emptyRange
 	// cacheEpoch is the replica's at the layer's creation. While the two are equal, the cache has all of rows.
 	cacheEpoch    uint64
 	records       arena
