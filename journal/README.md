@@ -56,6 +56,7 @@ Add each new entry under its subject. A test in `internal/harness/manualtest` fa
 - [Hot rows without a new lock mode](hot-row-fixes.md)
 - [Hot rows against their rooflines](hot-row-rooflines.md)
 - [Increments](increments.md)
+- [Prefix locks](prefix-locks.md)
 - [The primary runs the last add](delegated-adds.md)
 - [Ledger traffic on one commit](ledger-check.md)
 - [Passing a hot row on before the votes](staged-commits.md)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/client"
 )
 
@@ -39,7 +41,7 @@ func TestScansInTransactions(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *fixture){
 		"ranges and own writes": testScanRanges, "large pages": testScanOfSeveralPages, "invalid input": testInvalidScans,
 		"conflicts": testScanConflicts, "overlap check": testOverlapCheck, "deadlock": testCycleThroughPrefixLocks, "shell": testShellScan,
-		"skip locked": testSkipLocked, "work queue": testWorkQueue,
+		"skip locked": testSkipLocked, "work queue": testWorkQueue, "gRPC": testScanCalls,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, f) })
 	}
@@ -265,4 +267,36 @@ func testWorkQueue(t *testing.T, f *fixture) {
 	}
 	workers.Wait()
 	require.Equal(t, []string{fmt.Sprint(jobCount)}, f.readValues(t, "finished jobs"))
+}
+
+func testScanCalls(t *testing.T, f *fixture) {
+	require.NoError(t, beginWriter(t, f.store, "value", "{grpc}a", "{grpc}b").Commit(t.Context()))
+	session, handle := f.openSession(t), uint64(0)
+	sendCall := func(operation pb.Operation, scan *pb.ScanRange, keys ...string) *pb.Reply {
+		handle++
+		call := &pb.Call{Handle: handle, Begin: true, Operation: operation, Scan: scan}
+		for _, key := range keys {
+			call.Keys = append(call.Keys, []byte(key))
+		}
+		require.NoError(t, session.Send(&pb.SessionRequest{Calls: []*pb.Call{call}}))
+		return receiveReplies(t, session, 1)[0]
+	}
+	for expectedDetail, reply := range map[string]*pb.Reply{
+		"exactly one element of keys": sendCall(pb.Operation_OPERATION_SCAN, nil),
+		"its prefix":                  sendCall(pb.Operation_OPERATION_SCAN_SKIPPING, nil, "{grpc}", "{grpc}"),
+		"a whole {tag}":               sendCall(pb.Operation_OPERATION_SCAN_FOR_UPDATE, nil, "grpc"),
+		"scan end":                    sendCall(pb.Operation_OPERATION_SCAN, &pb.ScanRange{End: []byte("z")}, "{grpc}"),
+		"1 to 256 keys":               sendCall(pb.Operation_OPERATION_LOCK_SKIPPING, nil, slices.Repeat([]string{"key"}, 257)...),
+		"keys[1]":                     sendCall(pb.Operation_OPERATION_LOCK_SKIPPING, nil, "key", ""),
+	} {
+		require.Equal(t, pb.Outcome_OUTCOME_INVALID_ARGUMENT, reply.Outcome)
+		require.Contains(t, reply.Detail, expectedDetail)
+	}
+	require.Len(t, sendCall(pb.Operation_OPERATION_SCAN, &pb.ScanRange{MaxRows: math.MaxUint32}, "{grpc}").Rows, 2)
+	page := sendCall(pb.Operation_OPERATION_SCAN, &pb.ScanRange{MaxRows: 1, Descending: true}, "{grpc}")
+	require.True(t, page.HasMore)
+	require.Len(t, page.Rows, 1)
+	require.Equal(t, "{grpc}b=value", fmt.Sprintf("%s=%s", page.Rows[0].Key, page.Rows[0].Value))
+	require.Empty(t, sendCall(pb.Operation_OPERATION_LOCK_SKIPPING, nil, "{grpc}a").Rows, "the open scans hold the row")
+	require.NoError(t, session.CloseSend())
 }

@@ -1,0 +1,54 @@
+# Prefix locks
+
+## Problem
+
+"No overlapping booking of this container" could not be written. A snapshot inside `RunTransaction` double-booked 100 of 100 containers.
+A scan must exclude every writer under its prefix, without help from them, and without a cost for programs that never scan.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Every writer always locks its tag in an intention mode | Not built: one more lock, record and claim for each write, and one lock for a whole tag. |
+| Next-key locks | Not built: the lock table is a hash table, so each insert would need an ordered read. |
+| Create the lock with the scan, and grant it to the holders **and the queued writers** of covered rows | A queued writer would get a lock on a shard that is not in its `HeldShards`, while a resolution may already be fencing that list. `BUG_CONVERT_QUEUED` in `spec/prefix_locks.pml` is that grant without a corrected list, and breaks P7. |
+| The same for holders, but withdraw the queued writers, which ask again | Chosen. It costs them one message pair and their position. The detector did not change. |
+
+Writers take the lock only while a scan holds or awaits it. If they took it whenever it existed, overlapping writers would keep it alive for good.
+
+A request that has waited for a prefix lock is answered with only that lock. The alternative, to continue with the row, gives one wait ID two locks,
+which pins and certificates do not allow, and a moved table would need the scan's range.
+
+The key of the lock is 1,025 marker bytes and the prefix, like that of a request record. Claims, fences, images and records therefore kept their formats. The price is 1 KB in each record of such a lock.
+
+## Skipping locked rows
+
+A scan that finds no row would leave a transaction on a shard without a lock. A repeated request could then lock a row there that the coordinator never learns of.
+So it first takes the prefix lock as a writer, and `GetManyForUpdate` takes that of an unused prefix. A surplus row is then harmless.
+
+With 16 workers and no work per job, one queue first had 47% and 71% of the rate of 16 queues, in runs of 3 s and 2 s. 29% of the CPU time went into reading pages, mostly to pass deleted rows.
+The row store now remembers the empty range at the start of a scan, and corrects it from the writes since. That gave 76% in 3 s, with 8% of the time. It does not help behind a job that stays at the head.
+
+## What failed
+
+- The model has no coordinators' messages, and missed this, which seed 329 found: a replaced owner's wait for a prefix lock was granted after the claim's reply. The new owner then waited for the row without listing the shard (P7).
+- Seed 129 reported a late cycle on a shard with two voters, after a demotion, of which one had a stalled disk. That was the oracle's mistake; `verify` counted it as a lost quorum.
+- One or two more bytes in some lock requests and replies changed the schedules of two tests of slow nodes, and both failed. Messages without a scan now keep their size.
+  One failure was `LOCK_LOST` without a fault, at 1 Mbit/s. It has no scan, and is not explained.
+
+## Figures
+
+`go run ./tools/scanbench`, three nodes and the client on eight cores of a busy machine, three runs. A transaction has one read and its commit.
+
+| Cost relative to a point read | 100-byte values | 2,000-byte values |
+|---|---|---|
+| 20 rows, median latency of one client | 0.9-1.5 | 1.6-2.0 |
+| 20 rows, rate of 32 clients | 1.4-1.7 | **2.1-2.5** |
+| 2,000 rows, median latency of one client | 3.4 ms | 21-23 ms |
+
+| One queue, relative to 16 | Rate |
+|---|---|
+| Jobs of 5 ms | 89-101%, of about 2,000 a second |
+| Jobs without work | **75-77%**, of about 7,000 a second |
+
+`BenchmarkCommit`, both versions at once on one core: from 0.1% less to 1.7% more CPU time in six pairs.
