@@ -210,4 +210,13 @@ The health score counts ticks of 100 ms, and a loop that is so late skips most o
 | The soak with `gollard` at 8,000, `dense` at 300 and ten faults of `slow-cpu`, once each: that time | 1.4-2.2 s | 1.2-1.8 s |
 | Late cycles in that run; the longest | 26; 2.4 s | 0; 1.0 s |
 
-The second run has other changes to the engine too. The simulator has no test of this case.
+The second run has other changes to the engine too. **The case is not fixed.** With `gollard` at 6,000 and 16 faults of three slow kinds, five cycles took 2.0 to 2.1 s, beside a starved node that was avoided after 1.8 s. Another run with nine of `slow-cpu` had none.
+There, the median of the node's lateness needed 0.7 to 0.9 s to pass its limit, and the sum of the scores another 0.3 to 0.7 s.
+
+`TestDenseGraphsAreBrokenInTimeBesideAStarvedNode` closes two graphs as the starvation begins. Where its time goes after the avoidance was not traced.
+
+| Four seeds | Avoided after, s | Longest cycle, s |
+|---|---|---|
+| Without the weight of late ticks | 1.2-1.6 | 2.4-4.5 |
+| Without the limits on sweeps and probes | 1.0-1.4 | 3.6-4.1 |
+| With both | 1.0-1.5 | 2.5-3.7 |

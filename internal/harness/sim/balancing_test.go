@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 var balancingLoad = flag.String("balancing-load", "", "further flags of `simulate load` for the tests of the balancer")
@@ -95,6 +97,7 @@ func TestLeadersAvoidASlownessThatMoves(t *testing.T) {
 	share := traffic.measureThroughput(start).CommitRate / evenRate
 	t.Logf("%.0f%% of %.0f/s, with %d moves", 100*share, evenRate, traffic.countBalancingMoves())
 	require.Greater(t, share, 0.78)
+	knownissue.ExpectIntermittentFailure(t, "Every 10 s, another node has half its speed", func(t require.TestingT) { require.Greater(t, share, 0.8) })
 }
 
 func TestHotShardStaysAndItsNeighborsLeave(t *testing.T) {
