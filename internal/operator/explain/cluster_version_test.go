@@ -7,6 +7,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
 
@@ -25,4 +26,19 @@ func TestStatusNamesAnOldBinaryAfterAnInterruptedFinalization(t *testing.T) {
 	status.addClusterVersion(results)
 	require.Len(t, status.Problems, 1)
 	require.Contains(t, status.Problems[0], "version mismatch: nodes 2 cannot connect")
+}
+
+func TestStatusNamesAMajorityOfOldBinariesAfterAFinalization(t *testing.T) {
+	previous := clusterversion.State{Lowest: 8, Highest: 8, Progress: clusterversion.Progress{Prepared: 8, Activated: 8}}
+	finalized := clusterversion.State{Lowest: 8, Highest: 9, Progress: clusterversion.Progress{Prepared: 9, Activated: 9}}
+	results := make([]nodeResult[admin.NodeReport], 3)
+	for index, state := range []clusterversion.State{previous, previous, finalized} {
+		results[index].node, results[index].value.ClusterVersion = model.NodeID(index+1), state
+	}
+	var status Status
+	status.addClusterVersion(results)
+	require.Len(t, status.Problems, 1)
+	knownissue.ExpectFailure(t, "After `finalize-upgrade`, most nodes return to the previous binary with old or empty disks", func(t require.TestingT) {
+		require.Contains(t, status.Problems[0], "version mismatch: nodes 1-2 cannot connect")
+	})
 }
