@@ -53,7 +53,7 @@ func (d *lockDriver) expireCall(txn *transaction) {
 	}
 	l := &txn.call
 	end := ending{outcome: model.OutcomeUnavailable, detail: fmt.Sprintf(
-		"shard %d did not answer the request for key %q within the call's limit", l.shard, l.getPendingKey())}
+		"shard %d did not answer the request for key %q within the call's limit", l.shard, model.DescribeKey(string(l.getPendingKey())))}
 	switch {
 	case txn.mayBeInCycle() && l.withdrawalOutcome != model.OutcomeLockLost:
 	case txn.lifecycle.isWithdrawing():

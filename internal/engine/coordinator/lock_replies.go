@@ -99,7 +99,7 @@ func makeFailureEnding(reply *wire.LockReply, key []byte) ending {
 		return makeConflictEnding(reply, key)
 	case model.OutcomeUnavailable: // a shard has no other cause for this outcome
 		return ending{outcome: reply.Failure, detail: fmt.Sprintf(
-			"shard %d cannot read key %q, or a later key of the call: its rows are damaged, or reserved after a failover", reply.Shard, key)}
+			"shard %d cannot read key %q, or a later key of the call: its rows are damaged, or reserved after a failover", reply.Shard, model.DescribeKey(string(key)))}
 	case model.OutcomeInvalidArgument:
 		return makeReadLimitEnding()
 	default:
