@@ -220,3 +220,21 @@ There, the median of the node's lateness needed 0.7 to 0.9 s to pass its limit, 
 | Without the weight of late ticks | 1.2-1.6 | 2.4-4.5 |
 | Without the limits on sweeps and probes | 1.0-1.4 | 3.6-4.1 |
 | With both | 1.0-1.5 | 2.5-3.7 |
+
+### The hour with those changes
+
+**It passes,** with seed 8765 and 1% steal time. It ran once. The binary was fa158ee8 with the changes of eb080a64, 141326ae and 1d761938, so it has demotion and the limit on sweeps, but nothing that was merged later.
+
+| | d81acf5 | Now |
+|---|---|---|
+| Faults; commits | 260; 15,615,452 | 260; 15,721,663 |
+| Violations of P3; of P9 | 2,640; 409 | 0; 0 |
+| Longest cycle that no fault affected | | 1.69 s |
+| Most open transactions | 279,000 | 31,053 |
+| Transaction p99 | 153 s | 6.9 s |
+| `OVERLOADED` | 40,413 | 878 |
+
+Nothing is unverified, and the final read of 3,969,323 rows is correct. Faults ended 33,462 attempts as `LOCK_LOST` and 7,436 as `UNAVAILABLE`; the latter were 1,708 in the unfinished hour, and the rise was not examined.
+A node had up to 2.1 GiB of memory, and the run left 13 GB of files. The margin is 0.3 s, and the starved node above still fails at a higher load, so another run can fail.
+
+An earlier short run: Two minutes of those rows at df9a737 with `FAULTS=kill,slow-nodes`, seeds 9501 to 9504, beside other work. Three pass. In 9502 a leader with a starved CPU lost its lock table 0.9 s after a kill, which **violated P9** once. No cycle was late.
