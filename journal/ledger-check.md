@@ -35,6 +35,10 @@ with the same transactions ran them for 5 s. Every balance was exact in both. Fi
 With the [rewritten client](client-core.md) and the servers of 88c64df2, the script gave 40,066 uniform, 38,840 at Zipf 0.99, 24,106 near the minimum (`Add`: 4,488), 28,217 with the fee last, 24,444 with two fees,
 9,662 at 45 ms, 11,662 for TPC-C, 30,414 after a call, 19,873 after a read and 373 with the hot row first. The convoy's p99 was 30 ms, and a settlement took at most 41.
 
+Three runs of b56f6f5b, which also has scans and paced loops, alternated with a1568d4f, met every required figure again: 37,400-38,300 uniform (a1568d4f: 37,800-42,200), 100-102% at Zipf 0.99,
+17,200-21,300 near the minimum (`Add`: 3,800-4,000), 62-88% with one fee, 53-57% with two, 9,600-9,800 at 45 ms, 10,700-11,300 for TPC-C, 27,100-27,600 after a call, 14,700-15,400 after a read, and 338-352 with the hot row first.
+The convoy's p99 was 33 ms, and a settlement took at most 51. Most rates are 3-9% lower than those of a1568d4f.
+
 ## The workload `ledger`
 
 `scripts/measure.sh --workload ledger --duration 21s`, with five nodes and the generator on that machine. One run each; `verify` passes all.
