@@ -55,12 +55,13 @@ func computeProcessorCount(coreCount int) int { return max(coreCount+coreCount/2
 // TuneGeneratorRuntime makes collections rare in a process that generates load, unless GOGC is set. Each occupies
 // all cores, which delays the generator's calls and any nodes on its host. See journal/long-runs.md.
 func TuneGeneratorRuntime() {
-	const generatorBallastBytesPerCore = 32 << 20
+	const generatorBallastBytesPerCore, generatorHeapBytesPerCore = 32 << 20, 256 << 20
 	if os.Getenv("GOGC") == "" {
 		ballast = allocateUntouched(limitBallast(hostCoreCount * generatorBallastBytesPerCore))
 	}
 	if hostCoreCount > minProcessorCount { // Huge pages save a sixth of its CPU time. See journal/client-core.md.
-		adviseHugePages(uint64(getHostMemoryBytes() / 8))
+		// The race detector takes seconds for a region of an eighth of a large host's memory.
+		adviseHugePages(min(uint64(getHostMemoryBytes()/8), uint64(hostCoreCount)*generatorHeapBytesPerCore))
 	}
 }
 
