@@ -127,6 +127,9 @@ func TestCyclesAreBrokenInTimeUntilAVerySlowNodeIsAvoided(t *testing.T) {
 			longest := r.measureLongestCycle(t, 2*history.AvoidanceTime)
 			require.False(t, slices.Contains(r.listLeaders(), r.nodes[0]))
 			require.Empty(t, r.listUnknownViolations())
+			if !strings.HasSuffix(t.Name(), "/1_Mbit") { // TestTransactionsSurviveUntilAVerySlowNodeIsAvoided has the known issue of that link.
+				require.False(t, slices.ContainsFunc(r.violations, func(v Violation) bool { return v.Promise != verify.P3 }), r.violations)
+			}
 			knownissue.ExpectIntermittentFailure(t, "cycles are late until a very slow node is avoided", func(t require.TestingT) {
 				require.Less(t, longest, config.MaxBreakTime)
 				require.Empty(t, r.violations)
