@@ -27,7 +27,9 @@ type BeginSnapshotRequest struct {
 	// Limits the snapshot to the keys with this prefix. If it starts with a {tag}, only one shard takes part.
 	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The snapshot expires this long after its begin or last renewal. 1 s to 2 h; 0 means 60 s.
-	TimeoutUs     uint64 `protobuf:"varint,2,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
+	TimeoutUs uint64 `protobuf:"varint,2,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
+	// Return the cursor from which ChangeService continues this snapshot. Its shards then retain their changes.
+	WithCursor    bool `protobuf:"varint,3,opt,name=with_cursor,json=withCursor,proto3" json:"with_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,15 +78,26 @@ func (x *BeginSnapshotRequest) GetTimeoutUs() uint64 {
 	return 0
 }
 
+func (x *BeginSnapshotRequest) GetWithCursor() bool {
+	if x != nil {
+		return x.WithCursor
+	}
+	return false
+}
+
 // BeginSnapshotResponse names the open snapshot.
 type BeginSnapshotResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Opaque.
 	Snapshot []byte `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The number of shards in the cluster.
-	ShardCount    uint32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardCount uint32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// With with_cursor: the changes after this cursor are exactly those that the snapshot lacks.
+	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// With with_cursor: no transaction in the snapshot has a higher Change.commit_timestamp. Later changes may have lower ones.
+	MaxCommitTimestamp uint64 `protobuf:"varint,4,opt,name=max_commit_timestamp,json=maxCommitTimestamp,proto3" json:"max_commit_timestamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BeginSnapshotResponse) Reset() {
@@ -127,6 +140,20 @@ func (x *BeginSnapshotResponse) GetSnapshot() []byte {
 func (x *BeginSnapshotResponse) GetShardCount() uint32 {
 	if x != nil {
 		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *BeginSnapshotResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *BeginSnapshotResponse) GetMaxCommitTimestamp() uint64 {
+	if x != nil {
+		return x.MaxCommitTimestamp
 	}
 	return 0
 }
@@ -693,15 +720,19 @@ var File_edgechase_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_edgechase_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1bedgechase/v1/snapshot.proto\x12\fedgechase.v1\"M\n" +
+	"\x1bedgechase/v1/snapshot.proto\x12\fedgechase.v1\"n\n" +
 	"\x14BeginSnapshotRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1d\n" +
 	"\n" +
-	"timeout_us\x18\x02 \x01(\x04R\ttimeoutUs\"T\n" +
+	"timeout_us\x18\x02 \x01(\x04R\ttimeoutUs\x12\x1f\n" +
+	"\vwith_cursor\x18\x03 \x01(\bR\n" +
+	"withCursor\"\x9e\x01\n" +
 	"\x15BeginSnapshotResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
-	"shardCount\"2\n" +
+	"shardCount\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x120\n" +
+	"\x14max_commit_timestamp\x18\x04 \x01(\x04R\x12maxCommitTimestamp\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"@\n" +
