@@ -46,6 +46,7 @@ type connection struct {
 	service pb.StoreServiceClient
 	pb.SnapshotServiceClient
 	pb.RestoreServiceClient
+	pb.ChangeServiceClient
 	streams []*stream
 	isReady atomic.Bool
 
@@ -75,7 +76,7 @@ func (c *connection) run(tlsConfig *tls.Config) {
 		return
 	}
 	defer func() { _ = channel.Close() }()
-	c.service = pb.NewStoreServiceClient(channel)
+	c.service, c.ChangeServiceClient = pb.NewStoreServiceClient(channel), pb.NewChangeServiceClient(channel)
 	c.SnapshotServiceClient, c.RestoreServiceClient = pb.NewSnapshotServiceClient(channel), pb.NewRestoreServiceClient(channel)
 	if err := c.openStreams(); err != nil {
 		c.close(err)

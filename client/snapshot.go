@@ -34,6 +34,8 @@ type SnapshotOptions struct {
 	// IdleTimeout is the time without a read, or a row from a Scan, after which the snapshot may expire: 1 s to 1 h.
 	// The default is 1 minute.
 	IdleTimeout time.Duration
+	// WithCursor lets Snapshot.Cursor continue the snapshot with its changes. Its shards then retain them.
+	WithCursor bool
 }
 
 // Snapshot is a read-only transaction on the rows of one instant. It takes no lock, waits
@@ -67,7 +69,7 @@ func (c *Client) BeginSnapshot(ctx context.Context, options SnapshotOptions) (*S
 	snapshot.beginTime, snapshot.renewalInterval = time.Now(), idleTimeout/renewalsPerTimeout
 	snapshot.shared = c.snapshots.joinRequest(context.WithoutCancel(ctx), options, func(ctx context.Context) (*pb.BeginSnapshotResponse, error) {
 		return callShard(ctx, c, snapshot.homeShard, (*connection).beginSnapshotUncanceled, &pb.BeginSnapshotRequest{
-			Prefix: []byte(options.Prefix), TimeoutUs: encodeTimeout(idleTimeout + 2*snapshot.renewalInterval + renewalDelayMargin),
+			Prefix: []byte(options.Prefix), TimeoutUs: encodeTimeout(idleTimeout + 2*snapshot.renewalInterval + renewalDelayMargin), WithCursor: options.WithCursor,
 		})
 	}, snapshot.sendRenewal)
 	select {
@@ -83,6 +85,16 @@ func (c *Client) BeginSnapshot(ctx context.Context, options SnapshotOptions) (*S
 	snapshot.renewalTimer = time.AfterFunc(maxSnapshotIdleTimeout, snapshot.renewDuringReads)
 	snapshot.renewalTimer.Stop()
 	return snapshot, nil
+}
+
+// Cursor returns the ChangeOptions.Cursor of exactly those changes that the snapshot lacks. It stays valid after Close.
+// It is empty without SnapshotOptions.WithCursor.
+func (s *Snapshot) Cursor() string { return s.shared.response.Cursor }
+
+// MaxCommitTime returns an upper bound for the Change.CommitTime of the snapshot's transactions. Changes after
+// its cursor can have an earlier one. It requires SnapshotOptions.WithCursor.
+func (s *Snapshot) MaxCommitTime() time.Time {
+	return time.Unix(0, int64(s.shared.response.MaxCommitTimestamp))
 }
 
 // Close frees the snapshot. It may be repeated. If the cluster does not confirm that at once,

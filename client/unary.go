@@ -35,13 +35,8 @@ func callLeader[Request, Response any](
 ) (response Response, err error) {
 	deadline := time.Now().Add(unaryTotalTimeouts * c.options.NodeTimeout)
 	for attempt := 1; ; attempt++ {
-		var chosen *stream
-		if err := c.pool.waitForRoutes(ctx, func(routes *routes) bool {
-			if chosen = routes.chooseStream(shardKey); attempt > 1 {
-				chosen = routes.chooseRandomStream()
-			}
-			return chosen != nil && c.pool.ctx.Err() == nil
-		}); err != nil {
+		chosen, err := c.waitForUnaryStream(ctx, shardKey, attempt == 1)
+		if err != nil {
 			return response, err
 		}
 		attemptContext, finishAttempt := chosen.startUnaryCall(ctx, unaryAttemptTimeouts*c.options.NodeTimeout, request)
@@ -64,6 +59,17 @@ func callLeader[Request, Response any](
 	}
 }
 
+// waitForUnaryStream returns a stream to the node that leads the shard of shardKey, if prefersLeader, and otherwise to any node.
+func (c *Client) waitForUnaryStream(ctx context.Context, shardKey string, prefersLeader bool) (chosen *stream, err error) {
+	err = c.pool.waitForRoutes(ctx, func(routes *routes) bool {
+		if chosen = routes.chooseStream(shardKey); !prefersLeader {
+			chosen = routes.chooseRandomStream()
+		}
+		return chosen != nil && c.pool.ctx.Err() == nil
+	})
+	return chosen, err
+}
+
 // startUnaryCall counts a call as an open transaction, so that the connection is kept and checked.
 // The call ends with the connection or, unless isUpload, at its evacuation.
 func (s *stream) startUnaryCall(ctx context.Context, timeout time.Duration, request any) (callContext context.Context, finish func()) {
@@ -71,7 +77,7 @@ func (s *stream) startUnaryCall(ctx context.Context, timeout time.Duration, requ
 	switch request.(type) {
 	case *pb.GetRowsRequest, *pb.ScanRowsRequest:
 		callContext, cancel = withReadTimeout(ctx, timeout, &s.connection.transfers)
-	case *pb.RunStepsRequest: // It may wait for locks.
+	case *pb.RunStepsRequest, *pb.ReadChangesRequest: // The first may wait for locks, and the second has no end.
 		callContext, cancel = context.WithCancel(ctx)
 	default:
 		callContext, cancel = context.WithTimeout(ctx, timeout)
@@ -111,6 +117,8 @@ func convertStatus(result *status.Status) (isTransient bool, err error) {
 		return false, nil
 	case codes.NotFound:
 		cause = ErrSnapshotExpired
+	case codes.OutOfRange:
+		cause = ErrCursorExpired
 	case codes.InvalidArgument, codes.Unimplemented, codes.PermissionDenied:
 		cause = ErrInvalidArgument
 	case codes.FailedPrecondition:

@@ -162,9 +162,11 @@ type Change struct {
 	// It is at least that of each transaction whose write this one has read or overwritten. Increments of a row can arrive in any order of it.
 	CommitTimestamp uint64 `protobuf:"fixed64,5,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	// Set if the transaction has only incremented the row.
-	Delta         *int64 `protobuf:"zigzag64,6,opt,name=delta,proto3,oneof" json:"delta,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Delta *int64 `protobuf:"zigzag64,6,opt,name=delta,proto3,oneof" json:"delta,omitempty"`
+	// Orders the transactions with one commit_timestamp. Take the highest value among the changes of a transaction.
+	CommitSequence uint32 `protobuf:"varint,7,opt,name=commit_sequence,json=commitSequence,proto3" json:"commit_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -239,6 +241,13 @@ func (x *Change) GetDelta() int64 {
 	return 0
 }
 
+func (x *Change) GetCommitSequence() uint32 {
+	if x != nil {
+		return x.CommitSequence
+	}
+	return 0
+}
+
 var File_edgechase_v1_changes_proto protoreflect.FileDescriptor
 
 const file_edgechase_v1_changes_proto_rawDesc = "" +
@@ -251,14 +260,15 @@ const file_edgechase_v1_changes_proto_rawDesc = "" +
 	"\x13ReadChangesResponse\x12.\n" +
 	"\achanges\x18\x01 \x03(\v2\x14.edgechase.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12-\n" +
-	"\x12resolved_timestamp\x18\x03 \x01(\x04R\x11resolvedTimestamp\"\xb1\x01\n" +
+	"\x12resolved_timestamp\x18\x03 \x01(\x04R\x11resolvedTimestamp\"\xda\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x15\n" +
 	"\x06txn_id\x18\x04 \x01(\tR\x05txnId\x12)\n" +
 	"\x10commit_timestamp\x18\x05 \x01(\x06R\x0fcommitTimestamp\x12\x19\n" +
-	"\x05delta\x18\x06 \x01(\x12H\x00R\x05delta\x88\x01\x01B\b\n" +
+	"\x05delta\x18\x06 \x01(\x12H\x00R\x05delta\x88\x01\x01\x12'\n" +
+	"\x0fcommit_sequence\x18\a \x01(\rR\x0ecommitSequenceB\b\n" +
 	"\x06_delta2e\n" +
 	"\rChangeService\x12T\n" +
 	"\vReadChanges\x12 .edgechase.v1.ReadChangesRequest\x1a!.edgechase.v1.ReadChangesResponse0\x01B=Z;github.com/edgechase/edgechase/api/edgechase/v1;edgechasev1b\x06proto3"

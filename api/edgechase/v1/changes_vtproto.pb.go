@@ -77,6 +77,7 @@ func (m *Change) CloneVT() *Change {
 	r.Deleted = m.Deleted
 	r.TxnId = m.TxnId
 	r.CommitTimestamp = m.CommitTimestamp
+	r.CommitSequence = m.CommitSequence
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -246,6 +247,11 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitSequence))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Delta != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.Delta)<<1)^uint64((*m.Delta>>63))))
 		i--
@@ -361,6 +367,9 @@ func (m *Change) SizeVT() (n int) {
 	}
 	if m.Delta != nil {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(*m.Delta))
+	}
+	if m.CommitSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -820,6 +829,25 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			v2 := int64(v)
 			m.Delta = &v2
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitSequence", wireType)
+			}
+			m.CommitSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitSequence |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1299,6 +1327,25 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			v2 := int64(v)
 			m.Delta = &v2
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitSequence", wireType)
+			}
+			m.CommitSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitSequence |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

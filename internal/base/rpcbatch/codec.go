@@ -22,6 +22,9 @@ const (
 // Sending it passes the bytes to package bufferpool, once they are written.
 type Message []byte
 
+// OwningDecoder is a received message that may keep its encoding.
+type OwningDecoder interface{ DecodeOwned(encoded Message) error }
+
 // Codec is gRPC's protobuf codec, extended to send and receive *Message, and to send a mem.Buffer.
 type Codec struct{ encoding.CodecV2 }
 
@@ -49,6 +52,9 @@ func (c Codec) Unmarshal(data mem.BufferSlice, value any) error {
 		*message = bufferpool.Allocate(data.Len())
 		data.CopyTo(*message)
 		return nil
+	}
+	if decoder, isOwning := value.(OwningDecoder); isOwning {
+		return decoder.DecodeOwned(data.Materialize())
 	}
 	return c.CodecV2.Unmarshal(data, value)
 }
