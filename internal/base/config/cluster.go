@@ -127,6 +127,9 @@ type Limits struct {
 	// EventLogMiB is the disk space for the event log, which verify reads: 1 MiB to 16 TiB. The oldest segments are deleted. See
 	// docs/verification.md#event-log-format.
 	EventLogMiB int64 `yaml:"event_log_mib"`
+	// ChangeLogMiB is the disk space for the changes that consumers may still read: 1 MiB to 16 TiB. The oldest changes of the
+	// largest shards are deleted.
+	ChangeLogMiB int64 `yaml:"change_log_mib"`
 
 	// CertificateRetention is the least time for which deadlock certificates and their records are kept: 1m to 10 years.
 	CertificateRetention time.Duration `yaml:"certificate_retention"`
@@ -136,6 +139,13 @@ type Limits struct {
 	// RequestRetention is the least time for which the result of an idempotent call is kept: 10s to 10 years. Keep it above the time
 	// for which callers repeat a request. See docs/idempotent-calls.md.
 	RequestRetention time.Duration `yaml:"request_retention"`
+	// ChangeRetention is how long a shard keeps retaining changes after a consumer has last read them: 10s to 10 years.
+	ChangeRetention time.Duration `yaml:"change_retention"`
+}
+
+// GetMinChangeLogBytes returns the share of Limits.ChangeLogMiB that each shard has at least.
+func (c *Cluster) GetMinChangeLogBytes() int64 {
+	return c.Limits.ChangeLogMiB << 20 / int64(c.ShardCount)
 }
 
 // Values of Detector.Ranks.
@@ -183,6 +193,8 @@ func NewDefault() *Cluster {
 			EventLogMiB:          4096,
 			CertificateRetention: 30 * 24 * time.Hour,
 			OutcomeRetention:     time.Hour,
+			ChangeLogMiB:         8192,
+			ChangeRetention:      24 * time.Hour,
 			RequestRetention:     24 * time.Hour,
 		},
 		Detector: Detector{Ranks: RanksAdaptive, SurvivorFirst: true},

@@ -8,7 +8,7 @@ import (
 
 // laterSettings are the keys with a nonzero default that the first release does not know. Applications
 // with its client refuse a file that has one, so Save writes them only if they differ from the default.
-var laterSettings = []string{"demotion", "rebuild", "request_retention"}
+var laterSettings = []string{"demotion", "rebuild", "request_retention", "change_log_mib", "change_retention"}
 
 // removeLaterDefaults removes from mapping, recursively, the laterSettings that have the same value in defaults.
 func removeLaterDefaults(mapping, defaults *yaml.Node) {

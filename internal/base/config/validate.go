@@ -150,6 +150,8 @@ func (l *Limits) validate() error {
 		checkRange("limits.row_cache_mib", l.RowCacheMiB, 0, maxMiB),
 		checkRange("limits.raft_log_mib", l.RaftLogMiB, 16, maxMiB),
 		checkRange("limits.event_log_mib", l.EventLogMiB, 1, maxMiB),
+		checkRange("limits.change_log_mib", l.ChangeLogMiB, 1, maxMiB),
+		checkRange("limits.change_retention", l.ChangeRetention, 10*time.Second, maxRetention),
 		checkRange("limits.certificate_retention", l.CertificateRetention, time.Minute, maxRetention),
 		checkRange("limits.outcome_retention", l.OutcomeRetention, time.Minute, maxRetention),
 		checkRange("limits.request_retention", l.RequestRetention, MinRequestRetention, maxRetention),
