@@ -44,6 +44,8 @@ type Options struct {
 	ProbeDisk        func(byteCount int, done func(result time.Duration, err error))
 	GetRowProbeTime  func() time.Duration
 	GetRunQueueWait  func() health.RunQueueWait
+	// GetMissTime is that of balancer.Options.
+	GetMissTime func() time.Duration
 	// OnHealthChange, if not nil, is called when the node's health.Level has changed.
 	OnHealthChange func(health.Status)
 }
@@ -98,7 +100,9 @@ func New(options Options) (*Engine, error) {
 	e.unary = unary.StartRunner(e.coordinator, e.shards)
 	e.clockSync = startClockSync(options, e.replication)
 	e.startHealthAgent(options, events)
-	e.balancer = balancer.StartAgent(balancer.Options{Context: context, Cluster: cluster, Replicas: e.replication, Tables: e.shards})
+	e.balancer = balancer.StartAgent(balancer.Options{
+		Context: context, Cluster: cluster, Replicas: e.replication, Tables: e.shards, GetMissTime: options.GetMissTime,
+	})
 	return e, nil
 }
 

@@ -41,6 +41,8 @@ type Tables interface {
 	IsCheapToMove(shard model.ShardID) bool
 	// IsResolving reports whether a move would cancel the resolution of a deadlock.
 	IsResolving(shard model.ShardID) bool
+	// TakeMissCount returns the number of row reads that have missed the cache since the previous call.
+	TakeMissCount(shard model.ShardID) int
 }
 
 // Options are the dependencies of an Agent.
@@ -49,13 +51,15 @@ type Options struct {
 	Cluster  *config.Cluster
 	Replicas Replicas
 	Tables   Tables
+	// GetMissTime, unless nil, returns the summed duration of all reads of single rows on the node's disk.
+	GetMissTime func() time.Duration
 }
 
 // traffic is what a shard has received in the current round.
 type traffic struct{ requestCount, raftMessageCount, byteCount int }
 
 // rates are moving averages per second.
-type rates struct{ requests, bytes, work float64 }
+type rates struct{ requests, bytes, work, misses float64 }
 
 // Agent is the part of the balancer that each event loop runs.
 type Agent struct {
@@ -113,14 +117,16 @@ func (a *Agent) runRound() {
 		if !a.options.Tables.IsCheapToMove(shard) {
 			targets = nil
 		}
-		sample.Shards = append(sample.Shards, shardSample{shard, a.rates[shard].work, targets})
+		averages := &a.rates[shard]
+		addToAverage(&averages.misses, float64(a.options.Tables.TakeMissCount(shard))/elapsed.Seconds())
+		sample.Shards = append(sample.Shards, shardSample{shard, averages.work, averages.misses, targets})
 	}
 	if a.planner == nil {
 		context.SendOnLane(context.Node, wire.LaneControl, plannerRoute, &sample)
 		return
 	}
 	a.planner.addLoopSample(context.LoopIndex, &sample)
-	a.planner.runRound()
+	a.planner.runRound(elapsed)
 }
 
 func (a *Agent) updateRates(elapsed time.Duration) {

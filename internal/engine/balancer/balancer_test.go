@@ -20,14 +20,17 @@ const stepTime = 10 * time.Millisecond
 
 // testCluster has no Raft groups: a handover changes leaders at once. A loop's busy share is the sum of its leaders' costs.
 type testCluster struct {
-	t           *testing.T
-	now         time.Duration
-	loops       []*testLoop
-	loopCount   int
-	replicas    [][]model.NodeID
-	leaders     []model.NodeID
-	costs       []float64
-	extraLoads  map[model.NodeID]float64
+	t          *testing.T
+	now        time.Duration
+	loops      []*testLoop
+	loopCount  int
+	replicas   [][]model.NodeID
+	leaders    []model.NodeID
+	costs      []float64
+	extraLoads map[model.NodeID]float64
+	// missRates has the misses per second of each shard on a warm leader. moveTimes has the time of its last move.
+	missRates   map[model.ShardID]float64
+	moveTimes   map[model.ShardID]time.Duration
 	isResolving bool
 	moveCount   int
 }
@@ -36,10 +39,14 @@ type testLoop struct {
 	*testCluster
 	context *loop.Context
 	agent   *Agent
+	// missTime and peakMissRate are those of the node, which must have one loop.
+	missTime     time.Duration
+	peakMissRate float64
 }
 
 func newTestCluster(t *testing.T, nodeCount, loopCount, shardCount int, shardCost float64) *testCluster {
 	c := &testCluster{t: t, loopCount: loopCount, costs: slices.Repeat([]float64{shardCost}, shardCount), extraLoads: map[model.NodeID]float64{}}
+	c.moveTimes = map[model.ShardID]time.Duration{}
 	cluster := &config.Cluster{InitialNodeCount: nodeCount, ShardCount: shardCount, Nodes: make([]config.Node, nodeCount)}
 	for shard := range model.ShardID(shardCount) {
 		c.replicas, c.leaders = append(c.replicas, cluster.GetInitialReplicas(shard)), append(c.leaders, cluster.GetInitialReplicas(shard)[0])
@@ -48,7 +55,7 @@ func newTestCluster(t *testing.T, nodeCount, loopCount, shardCount int, shardCos
 		l := &testLoop{testCluster: c, context: &loop.Context{
 			Node: model.NodeID(1 + index/loopCount), LoopIndex: index % loopCount, LoopCount: loopCount, RoutePeriod: loop.ComputeRoutePeriod(loopCount, nodeCount),
 		}}
-		l.agent = StartAgent(Options{Context: l.context, Cluster: cluster, Replicas: l, Tables: l})
+		l.agent = StartAgent(Options{Context: l.context, Cluster: cluster, Replicas: l, Tables: l, GetMissTime: func() time.Duration { return l.missTime }})
 		c.loops = append(c.loops, l)
 	}
 	return c
@@ -74,7 +81,7 @@ func (l *testLoop) ListLeaderNodes() (nodes []model.NodeID) {
 
 func (l *testLoop) HandOver(shard model.ShardID, target model.NodeID) bool {
 	require.Equal(l.t, l.context.Node, l.leaders[shard])
-	l.leaders[shard] = target
+	l.leaders[shard], l.moveTimes[shard] = target, l.now
 	l.moveCount++
 	return true
 }
@@ -89,6 +96,7 @@ func (l *testLoop) runStep() {
 		load += l.costs[shard]
 		l.agent.traffic[shard].byteCount += int(l.costs[shard] * bytesPerCost)
 	}
+	l.runDiskStep()
 	l.context.BusyTime += time.Duration(load * float64(stepTime))
 	l.context.SetTime(l.now, 0)
 	l.context.RunTimers()

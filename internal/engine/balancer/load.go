@@ -28,11 +28,15 @@ type NodeLoad struct {
 	// Process is the load of the cores, which all event loops share with sockets, storage and the collector.
 	Process float64   `json:"process"`
 	Loops   []float64 `json:"loops"`
+	// Reads is the load that the cache misses of the node's leaders put on its disk.
+	Reads float64 `json:"reads"`
 
 	// ledWorks has the work of the shards that each loop leads.
 	ledWorks    []float64
 	coreCount   float64
 	stolenShare float64
+	// coldReads is the read load of the shards that the node has taken so recently that their caches are still cold.
+	coldReads float64
 	// leaderCount includes the accepted offers whose handover has not finished, and excludes the node's own offers.
 	leaderCount int
 	routePeriod int
@@ -41,7 +45,9 @@ type NodeLoad struct {
 }
 
 // GetPeak returns the highest of the node's loads.
-func (n *NodeLoad) GetPeak() float64 { return slices.Max(append([]float64{n.Process}, n.Loops...)) }
+func (n *NodeLoad) GetPeak() float64 {
+	return slices.Max(append([]float64{n.Process, n.Reads}, n.Loops...))
+}
 
 func (n *NodeLoad) findLoop(shard model.ShardID) int {
 	return loop.FindLoop(wire.Route(shard), len(n.Loops), n.routePeriod)
@@ -57,13 +63,15 @@ func (n *NodeLoad) predictLoad(shard model.ShardID, added shardCost) (load, work
 	sharedLoad := (n.Process + added.Process + loopSum/float64(len(n.Loops))) / 2
 	// Much steal time raises a load, because its pauses also delay heartbeats and pins.
 	const maxHarmlessStolenShare = 0.25
-	return max(sharedLoad, n.Loops[loopIndex]+added.Loop) * (1 + max(n.stolenShare-maxHarmlessStolenShare, 0)), n.ledWorks[loopIndex] + added.Work
+	cpuLoad := max(sharedLoad, n.Loops[loopIndex]+added.Loop) * (1 + max(n.stolenShare-maxHarmlessStolenShare, 0))
+	return max(cpuLoad, n.Reads+added.Reads), n.ledWorks[loopIndex] + added.Work
 }
 
 // addLeaders anticipates the effect of a move, which the measurements show only later. count is 1 or -1.
 func (n *NodeLoad) addLeaders(shard model.ShardID, cost shardCost, count int) {
 	add := func(sum *float64, value float64) { *sum = max(*sum+float64(count)*value, 0) }
 	add(&n.Process, cost.Process)
+	add(&n.Reads, cost.Reads)
 	add(&n.Loops[n.findLoop(shard)], cost.Loop)
 	add(&n.ledWorks[n.findLoop(shard)], cost.Work)
 	n.leaderCount += count
@@ -74,6 +82,8 @@ func (n *NodeLoad) Code(c *codec.Codec) {
 	codeLoad(c, &n.Process)
 	codec.Slice(c, &n.Loops, codeLoad)
 	codec.Slice(c, &n.ledWorks, codeLoad)
+	codeLoad(c, &n.Reads)
+	codeLoad(c, &n.coldReads)
 	codeLoad(c, &n.coreCount)
 	codeLoad(c, &n.stolenShare)
 	codec.Int(c, &n.leaderCount)
@@ -84,15 +94,16 @@ func (n *NodeLoad) Code(c *codec.Codec) {
 	}
 }
 
-// shardCost is the load that leading a shard adds to a process and to an event loop, and its work.
+// shardCost is the load that leading a shard adds to a process, to an event loop and to a disk's reads, and its work.
 type shardCost struct {
-	Process, Loop, Work float64
-	IsBesideHotShard    bool
+	Process, Loop, Reads, Work float64
+	IsBesideHotShard           bool
 }
 
 func (s *shardCost) Code(c *codec.Codec) {
 	codeLoad(c, &s.Process)
 	codeLoad(c, &s.Loop)
+	codeLoad(c, &s.Reads)
 	codeLoad(c, &s.Work)
 	codec.Bool(c, &s.IsBesideHotShard)
 }

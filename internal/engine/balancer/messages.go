@@ -39,6 +39,8 @@ func (m *loopSample) Code(c *codec.Codec) {
 type shardSample struct {
 	Shard model.ShardID
 	Work  float64
+	// Misses counts its cache misses per second.
+	Misses float64
 	// Targets are the nodes to which it can move now.
 	Targets []model.NodeID
 }
@@ -46,6 +48,7 @@ type shardSample struct {
 func (s *shardSample) Code(c *codec.Codec) {
 	codec.Int(c, &s.Shard)
 	codeLoad(c, &s.Work)
+	codeLoad(c, &s.Misses)
 	codec.Slice(c, &s.Targets, codec.Int)
 }
 

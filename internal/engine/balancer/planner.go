@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -42,6 +43,8 @@ type planner struct {
 	intake               intake
 	persistence          persistence
 	reliefExpiryRound    int
+	// missTime is the result of Options.GetMissTime in the previous round.
+	missTime time.Duration
 }
 
 // move is the handover of a shard that has cost on this node.
@@ -75,13 +78,14 @@ func (p *planner) addLoopSample(loopIndex int, sample *loopSample) {
 	}
 }
 
-func (p *planner) runRound() {
+func (p *planner) runRound(elapsed time.Duration) {
 	p.round, p.intake = p.round+1, intake{}
 	maps.DeleteFunc(p.peers, func(_ model.NodeID, known *peer) bool { return p.round > known.expiryRound })
 	usage := p.options.Context.CPUUsage
 	addToAverage(&p.own.Process, usage.Demand)
 	addToAverage(&p.own.stolenShare, min(usage.StolenShare, maxStolenShare))
 	p.own.coreCount = cmp.Or(usage.CoreCount, 1)
+	p.measureReads(elapsed)
 	p.countLeaders()
 	p.offerShards()
 	p.own.wasRelieved = p.round < p.reliefExpiryRound
@@ -163,6 +167,7 @@ func (p *planner) sendOffer(next move, cause reason) {
 	targetCost := convertCost(next.cost, &p.own, &target.load)
 	p.options.Context.SendOnLane(next.target, wire.LaneControl, plannerRoute, &offer{next.shard, cause, next.cost, p.own})
 	p.departures[next.shard] = p.round + offerRoundCount
+	target.load.addColdShard(targetCost, &p.own)
 	p.own.addLeaders(next.shard, next.cost, -1)
 	target.load.addLeaders(next.shard, targetCost, 1)
 	target.intake.addShard(targetCost)
@@ -208,12 +213,15 @@ func (p *planner) isBetter(first, second move) bool {
 	return first.cost.Work < second.cost.Work
 }
 
-// listMovableShards divides each load among the shards by their work. On a loaded loop, it omits a shard that has
+// listMovableShards divides each load among the shards by their work or their misses. On a loaded loop, it omits a shard that has
 // most of the work of its loop's leaders until the others have left, because it would make any other loop as busy.
 func (p *planner) listMovableShards(yield func(*shardSample, shardCost) bool) {
-	nodeWork := 0.0
+	nodeWork, nodeMisses := 0.0, 0.0
 	for _, sample := range p.samples {
 		nodeWork += sample.Work
+		for _, led := range sample.Shards {
+			nodeMisses += led.Misses
+		}
 	}
 	for loopIndex, sample := range p.samples {
 		isHot := func(led shardSample) bool {
@@ -223,7 +231,10 @@ func (p *planner) listMovableShards(yield func(*shardSample, shardCost) bool) {
 		hotIndex := slices.IndexFunc(sample.Shards, isHot)
 		for index := range sample.Shards {
 			led := &sample.Shards[index]
-			cost := shardCost{p.own.Process * led.Work / max(nodeWork, 1), p.own.Loops[loopIndex] * led.Work / max(sample.Work, 1), led.Work, hotIndex >= 0}
+			cost := shardCost{
+				Process: p.own.Process * led.Work / max(nodeWork, 1), Loop: p.own.Loops[loopIndex] * led.Work / max(sample.Work, 1),
+				Reads: p.own.Reads * led.Misses / max(nodeMisses, 1), Work: led.Work, IsBesideHotShard: hotIndex >= 0,
+			}
 			if index != hotIndex && p.departures[led.Shard] == 0 && !yield(led, cost) {
 				return
 			}
@@ -238,6 +249,7 @@ func (p *planner) handleOffer(from model.NodeID, received *offer) {
 	cost := convertCost(received.Cost, &received.Source, &p.own)
 	p.arrivals[received.Shard] = p.round + offerRoundCount
 	p.own.addLeaders(received.Shard, cost, 1)
+	p.own.addColdShard(cost, &received.Source)
 	p.intake.addShard(cost)
 	p.options.Context.SendOnLane(from, wire.LaneControl, wire.Route(received.Shard), &acceptance{received.Reason})
 }

@@ -50,6 +50,9 @@ type gains [reasonLimit]float64
 
 // assessMove judges the move of a leader that has cost on source.
 func assessMove(shard model.ShardID, cost shardCost, source, target *NodeLoad) (result gains) {
+	if cost.Reads >= minShardReads && target.isWarmingUp() {
+		return result
+	}
 	sourceLoad, sourceWork := source.predictLoad(shard, shardCost{})
 	targetLoad, targetWork := target.predictLoad(shard, convertCost(cost, source, target))
 	hasRoom := !target.wasRelieved && targetLoad <= max(lightLoad, sourceLoad)
@@ -64,7 +67,8 @@ func assessMove(shard model.ShardID, cost shardCost, source, target *NodeLoad) (
 	if hasRoom && sourceLoad >= minWorkLoad && sourceWork > startWorkRatio*targetWork {
 		result[reasonWork] = sourceWork / max(targetWork, 1)
 	}
-	if sourceLoad >= busyLoad && sourceLoad-targetLoad >= minGain {
+	lowersLoad := sourceLoad > source.Reads || cost.Reads >= minShardReads
+	if lowersLoad && sourceLoad >= busyLoad && sourceLoad-targetLoad >= minGain {
 		result[reasonRelief] = sourceLoad - targetLoad
 	}
 	return result

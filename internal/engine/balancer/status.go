@@ -44,7 +44,7 @@ func (a *Agent) AddStatus(status *Status) {
 		status.MoveCounts[cause.String()] += a.moveCounts[cause]
 	}
 	if a.planner != nil {
-		status.NodeLoad = NodeLoad{Process: a.planner.own.Process, Loops: slices.Clone(a.planner.own.Loops)}
+		status.NodeLoad = NodeLoad{Process: a.planner.own.Process, Loops: slices.Clone(a.planner.own.Loops), Reads: a.planner.own.Reads}
 		status.IsIdle = slices.Max(a.planner.own.ledWorks) < minActiveWork/4 // It stays idle with the shards of a peer.
 	}
 	for shard := range a.options.Replicas.ListLedShards {

@@ -254,6 +254,7 @@ func (n *testNode) start() {
 type emptyTables struct{}
 
 func (emptyTables) IsCheapToMove(model.ShardID) bool { return true }
+func (emptyTables) TakeMissCount(model.ShardID) int  { return 0 }
 func (emptyTables) IsResolving(model.ShardID) bool   { return false }
 
 func (n *testNode) scheduleDiskCallback(callback func()) {

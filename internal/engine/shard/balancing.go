@@ -17,4 +17,12 @@ func (s *Set) IsResolving(shard model.ShardID) bool {
 	return r != nil && r.table != nil && r.table.detector.IsResolving()
 }
 
+// TakeMissCount implements balancer.Tables.
+func (s *Set) TakeMissCount(shard model.ShardID) (count int) {
+	if r := s.replicas[shard]; r != nil && r.table != nil {
+		count, r.table.env.missCount = r.table.env.missCount, 0
+	}
+	return count
+}
+
 func (p *reclaimPeriod) isActive() bool { return p.grantedModes != nil }

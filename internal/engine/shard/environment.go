@@ -26,6 +26,8 @@ type environment struct {
 	markDirty func()
 	// isCurrent is cleared when the table is deposed or handed over. Timers and disk callbacks may run later.
 	isCurrent bool
+	// missCount counts the row reads that waited for the disk, until Set.TakeMissCount.
+	missCount int
 }
 
 // buffers are reused by all shards of an event loop. Nothing in them outlives one call.

@@ -84,6 +84,7 @@ func (k *incrementKeeper) loadAccount(grant *lockRequest) *escrow.Account {
 	} else if value, isCached := k.replier.rows.ReadCached(key); isCached {
 		account.FinishLoad(value, 0, nil)
 	} else {
+		k.replier.env.missCount++
 		k.replier.rows.Read(key, func(value model.Value, err error) { account.FinishLoad(value, 0, err) })
 	}
 	return account

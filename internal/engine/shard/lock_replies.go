@@ -174,6 +174,7 @@ func (r *lockReplier) startRead(read *grantRead) {
 			}
 		})
 	}
+	r.env.missCount += read.remainingCount
 }
 
 func (r *lockReplier) readUnapplied(reader *transaction, key string) (value model.Value, exists bool) {

@@ -32,7 +32,7 @@ type ShardLoad struct {
 // NodeLoad is the load of a node. 1 means saturated, and a queue raises it further.
 type NodeLoad struct {
 	Node model.NodeID `json:"node"`
-	// Peak is the highest of Process and Loops.
+	// Peak is the highest of Process, Loops and Reads.
 	Peak float64 `json:"peak"`
 	balancer.NodeLoad
 	LeaderCount int `json:"leaders"`
@@ -41,7 +41,7 @@ type NodeLoad struct {
 // LoadLimits names what is most likely to limit the cluster's rate.
 type LoadLimits struct {
 	HotShards []ShardLoad `json:"hot_shards"`
-	// LimitingNode is nil unless the CPU of a node is nearly saturated.
+	// LimitingNode is nil unless the CPU or the reads of a node are nearly saturated.
 	LimitingNode *NodeLoad `json:"limiting_node"`
 }
 
@@ -95,6 +95,9 @@ func formatPercent(share float64) string { return fmt.Sprintf("%.0f%%", 100*shar
 func (n *NodeLoad) describePeakResource() string {
 	if index := slices.Index(n.Loops, n.Peak); index >= 0 {
 		return fmt.Sprintf("event loop %d", index)
+	}
+	if n.Reads > n.Process {
+		return "disk reads"
 	}
 	return "all cores"
 }

@@ -196,7 +196,7 @@ func (w metricWriter) writeNodeMetrics(status *NodeStatus) {
 	w.writeFlag("config_outdated", "1 while cluster.yaml has an older node list than the node.", status.IsConfigOutdated)
 	w.writeGauge("unread_reply_bytes", "Memory held for clients that are behind in reading.", float64(status.UnreadReplyBytes))
 	w.writeFlag("overloaded", "1 while the node delays new transactions because a CPU, a disk or a link is at its limit, here or on another node.", status.IsOverloaded)
-	w.writeGauge("load", "The highest load of the node's cores and event loops. 1 means saturated.", status.Load.GetPeak())
+	w.writeGauge("load", "The highest load of the node's cores, event loops and disk reads. 1 means saturated.", status.Load.GetPeak())
 	for reason, count := range status.Load.MoveCounts {
 		w.withLabel("reason", reason).writeCounter("balancer_moves_total", "Leaders that the balancer has handed over from this node.", count)
 	}

@@ -147,6 +147,7 @@ func (s *server) createEngines() (err error) {
 
 			WriteScratchFile: func(byteCount int, done func()) { s.writeScratchFile(loop, byteCount, done) },
 			ProbeDisk:        func(byteCount int, done func(time.Duration, error)) { s.probeDisk(loop, byteCount, done) },
+			GetMissTime:      s.options.scheduler.GetMissTime,
 			GetRowProbeTime:  func() time.Duration { return s.rows.GetStats().ProbeDuration },
 			GetRunQueueWait:  s.runQueue.getWait,
 			OnHealthChange:   func(status health.Status) { s.handleHealthChange(index, status) },

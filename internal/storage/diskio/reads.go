@@ -47,6 +47,18 @@ func (s *Scheduler) runRead(file io.ReaderAt, data []byte, offset int64) (int, e
 	return count, err
 }
 
+func (s *Scheduler) runSmallRead(file io.ReaderAt, data []byte, offset int64) (int, error) {
+	s.smallReadCount.Add(1)
+	defer s.smallReadCount.Add(-1)
+	start := time.Now()
+	count, err := s.runRead(file, data, offset)
+	s.missTime.Add(int64(time.Since(start)))
+	return count, err
+}
+
+// GetMissTime returns the summed duration of the reads of single small rows. Its growth per second is their mean number in flight.
+func (s *Scheduler) GetMissTime() time.Duration { return time.Duration(s.missTime.Load()) }
+
 // runBulkRead keeps scans and reads of large rows from queueing in front of the log and of small reads.
 // They do not take turns with background work, because a client may wait for them, and many hit the page cache.
 func (s *Scheduler) runBulkRead(file *readOnlyFile, data []byte, offset int64) (count int, err error) {
@@ -97,9 +109,7 @@ func (f *readOnlyFile) ReadAt(data []byte, offset int64) (int, error) {
 	case f.isBulk || len(data) > diskshare.MinPieceBytes:
 		return scheduler.runBulkRead(f, data, offset)
 	default:
-		scheduler.smallReadCount.Add(1)
-		defer scheduler.smallReadCount.Add(-1)
-		return scheduler.runRead(f.File, data, offset)
+		return scheduler.runSmallRead(f.File, data, offset)
 	}
 }
 

@@ -20,6 +20,8 @@ type Scheduler struct {
 	bulkReadEnded              sync.Cond
 	// smallReadCount is the number of other reads in progress.
 	smallReadCount atomic.Int64
+	// missTime is the summed time.Duration of those reads.
+	missTime atomic.Int64
 	// probeEnd is closed at the end of the probe in progress, and nil without one.
 	probeEnd atomic.Pointer[chan struct{}]
 	reads    readCounters
