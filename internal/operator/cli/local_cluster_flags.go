@@ -63,4 +63,5 @@ func registerDiskCapFlags(flags *pflag.FlagSet, caps *diskio.Caps) {
 	flags.UintVar(&caps.IOPS, "disk-iops", 0, "for tests: emulate a volume with this many operations per second")
 	flags.DurationVar(&caps.ReadLatency, "disk-read-latency", 0, "for tests: emulate a volume whose reads take this long")
 	flags.UintVar(&caps.QueueDepth, "disk-queue-depth", 0, "for tests: emulate a volume that serves this many reads at once")
+	flags.DurationVar(&caps.TimeSlice, "disk-time-slice", 0, "for tests: emulate a volume that gives reads and writes each a quota for this period, as a cgroup does")
 }

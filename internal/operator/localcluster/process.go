@@ -93,7 +93,7 @@ func (c *Cluster) newNodeCommand(id model.NodeID) *exec.Cmd {
 	command.Path = cmp.Or(c.nodeExecutables[id], command.Path)
 	if caps := c.options.DiskCaps; caps != (diskio.Caps{}) && c.options.DiskCapNodes.HasNode(id) {
 		command.Args = append(command.Args, "--disk-mib-s", fmt.Sprint(caps.MiBPerSecond), "--disk-iops", fmt.Sprint(caps.IOPS),
-			"--disk-read-latency", caps.ReadLatency.String(), "--disk-queue-depth", fmt.Sprint(caps.QueueDepth))
+			"--disk-read-latency", caps.ReadLatency.String(), "--disk-queue-depth", fmt.Sprint(caps.QueueDepth), "--disk-time-slice", caps.TimeSlice.String())
 	}
 	return command
 }

@@ -27,26 +27,35 @@ type Caps struct {
 	ReadLatency time.Duration
 	// QueueDepth limits the reads in flight.
 	QueueDepth uint
+	// TimeSlice makes the limits those of a Linux cgroup: reads and writes each have a quota for
+	// that period, and the volume is fast until the quota is used and then stops until the next.
+	TimeSlice time.Duration
 }
 
 // throttle makes a fast disk behave like a volume with Caps, for tests and measurements. Operations
 // complete in the order of their arrival, so a large write delays every sync behind it. A nil throttle delays nothing.
 type throttle struct {
-	mutex             sync.Mutex
-	bytes, operations *rate.Limiter
-	readLatency       time.Duration
+	mutex sync.Mutex
+	// reads and writes are the same buckets without a TimeSlice.
+	reads, writes buckets
+	readLatency   time.Duration
 	// readQueue has an element for each read in flight. It is nil without a QueueDepth.
 	readQueue chan struct{}
 }
+
+// bucket reserves count tokens, and returns the time until it has them.
+type bucket func(now time.Time, count int) time.Duration
+
+type buckets struct{ bytes, operations bucket }
 
 // newThrottle returns nil if caps limits nothing.
 func newThrottle(caps Caps) *throttle {
 	if caps == (Caps{}) {
 		return nil
 	}
-	created := &throttle{
-		bytes: newBucket(float64(caps.MiBPerSecond)*(1<<20), operationBytes), operations: newBucket(float64(caps.IOPS), journalOperations),
-		readLatency: caps.ReadLatency,
+	created := &throttle{writes: newBuckets(caps), readLatency: caps.ReadLatency}
+	if created.reads = created.writes; caps.TimeSlice > 0 {
+		created.reads = newBuckets(caps)
 	}
 	if caps.QueueDepth > 0 {
 		created.readQueue = make(chan struct{}, caps.QueueDepth)
@@ -54,17 +63,33 @@ func newThrottle(caps Caps) *throttle {
 	return created
 }
 
-func newBucket(perSecond, minBurst float64) *rate.Limiter {
-	if perSecond == 0 {
-		return rate.NewLimiter(rate.Inf, 0)
+func newBuckets(caps Caps) buckets {
+	return buckets{
+		bytes:      newBucket(float64(caps.MiBPerSecond)*(1<<20), operationBytes, caps.TimeSlice),
+		operations: newBucket(float64(caps.IOPS), journalOperations, caps.TimeSlice),
 	}
-	return rate.NewLimiter(rate.Limit(perSecond), int(max(perSecond/burstsPerSecond, minBurst)))
+}
+
+func newBucket(perSecond, minBurst float64, timeSlice time.Duration) bucket {
+	if perSecond == 0 {
+		return func(time.Time, int) time.Duration { return 0 }
+	}
+	if timeSlice <= 0 {
+		limiter := rate.NewLimiter(rate.Limit(perSecond), int(max(perSecond/burstsPerSecond, minBurst)))
+		return func(now time.Time, count int) time.Duration { return limiter.ReserveN(now, count).DelayFrom(now) }
+	}
+	origin, paidTime := time.Now(), time.Duration(0) // paidTime is when the tokens of all reservations have been earned.
+	return func(now time.Time, count int) time.Duration {
+		elapsed := now.Sub(origin)
+		paidTime = max(paidTime, elapsed.Truncate(timeSlice)) + time.Duration(float64(count)/perSecond*float64(time.Second))
+		return max(paidTime.Truncate(timeSlice)-elapsed, 0)
+	}
 }
 
 // waitForTransfer returns when the volume would have transferred byteCount bytes, and then run extraOperations without data.
 func (t *throttle) waitForTransfer(byteCount, extraOperations int) {
 	if t != nil {
-		time.Sleep(t.reserveTransfer(time.Now, byteCount, extraOperations))
+		time.Sleep(t.reserveTransfer(t.writes, byteCount, extraOperations))
 	}
 }
 
@@ -83,16 +108,16 @@ func (t *throttle) leaveReadQueue() {
 // waitForRead returns when the volume would have served a read that began at start. The real read's duration is part of the latency.
 func (t *throttle) waitForRead(byteCount int, start time.Time) {
 	if t != nil {
-		time.Sleep(t.reserveTransfer(time.Now, byteCount, 0) + max(t.readLatency-time.Since(start), 0))
+		time.Sleep(t.reserveTransfer(t.reads, byteCount, 0) + max(t.readLatency-time.Since(start), 0))
 	}
 }
 
-func (t *throttle) reserveTransfer(readClock func() time.Time, byteCount, extraOperations int) (delay time.Duration) {
+func (t *throttle) reserveTransfer(limits buckets, byteCount, extraOperations int) (delay time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	now := readClock() // A limiter grants tokens twice if the times that it is given decrease.
+	now := time.Now() // A limiter grants tokens twice if the times that it is given decrease.
 	for remaining := RoundUpToBlock(byteCount); remaining > 0; remaining -= operationBytes {
-		delay = max(t.bytes.ReserveN(now, min(remaining, operationBytes)).DelayFrom(now), t.operations.ReserveN(now, 1).DelayFrom(now))
+		delay = max(limits.bytes(now, min(remaining, operationBytes)), limits.operations(now, 1))
 	}
-	return max(delay, t.operations.ReserveN(now, extraOperations).DelayFrom(now))
+	return max(delay, limits.operations(now, extraOperations))
 }

@@ -34,3 +34,16 @@ func TestFileIsChargedWhenItIsSynced(t *testing.T) {
 		require.InDelta(t, 0.98, time.Since(start).Seconds(), 0.001)
 	})
 }
+
+func TestTimeSliceStopsOnlyTheDirectionWhoseQuotaIsUsed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		throttle, start := newThrottle(Caps{IOPS: 1000, TimeSlice: 100 * time.Millisecond}), time.Now()
+		for range 99 {
+			throttle.waitForTransfer(1, 0)
+			throttle.waitForRead(1, time.Now())
+		}
+		require.Zero(t, time.Since(start))
+		throttle.waitForTransfer(1, flushOperations)
+		require.Equal(t, 100*time.Millisecond, time.Since(start))
+	})
+}
