@@ -48,7 +48,7 @@ func setFinisher(finish commandFinisher, kinds ...stored.Kind) {
 func (r *replica) Apply(index uint64, data []byte) {
 	prefetch.LoadObject(r)
 	r.prefetchEntry(data)
-	r.appliedIndex = index
+	r.appliedIndex, r.entryBound = index, stored.FindClockBound(data)
 	// A table opens after its stored.Open command, so every later entry is one of its own proposals.
 	author := r.table
 	err := stored.VisitCommands(data, func(kind stored.Kind, txn model.TxnID, body []byte) error {

@@ -9,14 +9,14 @@ import (
 
 // reusedBodies has one body of each frequent command, so that encoding and decoding do not allocate.
 type reusedBodies struct {
-	commit   stored.CommitBody
-	prepare  stored.PrepareBody
-	sums     stored.SumsBody
-	fence    stored.FenceBody
-	certify  stored.CertifyBody
-	evidence stored.EvidenceBody
-	owner    stored.OwnerBody
-	tokens   stored.TokensBody
+	commit         stored.CommitBody
+	prepare        stored.PrepareBody
+	commitPrepared stored.CommitPreparedBody
+	fence          stored.FenceBody
+	certify        stored.CertifyBody
+	evidence       stored.EvidenceBody
+	owner          stored.OwnerBody
+	tokens         stored.TokensBody
 }
 
 // setBody copies body into target, a field of reusedBodies, and returns target.

@@ -40,8 +40,8 @@ func init() {
 		r.state.callDigests.addDigest(commit.CallDigest)
 		r.state.lastCommit++
 		if len(commit.Participants) > 0 {
-			const typicalDecisionBytes = 24
-			decision := setBody(commit, stored.CommitBody{CallDigest: commit.CallDigest, Participants: commit.Participants, Writes: commit.Writes[:0]})
+			const typicalDecisionBytes = 32
+			decision := setBody(commit, stored.CommitBody{CallDigest: commit.CallDigest, Participants: commit.Participants, Writes: commit.Writes[:0], Timestamp: r.entryBound})
 			r.state.decisions.Set(txn, r.buffers.codec.Append(r.context.Buffers.Allocate(typicalDecisionBytes)[:0], decision))
 		}
 		return nil
@@ -86,7 +86,7 @@ func init() {
 
 // applyCommitPrepared accepts the log of an earlier release, in which stored.AbortPrepared can precede the commit.
 // The writes are not recovered, because a replica with a checkpoint between the two commands no longer has them.
-func (r *replica) applyCommitPrepared(txn model.TxnID, sumsBody []byte) {
+func (r *replica) applyCommitPrepared(txn model.TxnID, commitBody []byte) {
 	body := r.state.prepared.Take(txn)
 	if body == nil {
 		r.context.Logger.Error("a committed transaction lacks its writes on this shard, because an earlier release aborted its prepare; write those rows again",
@@ -94,8 +94,8 @@ func (r *replica) applyCommitPrepared(txn model.TxnID, sumsBody []byte) {
 		return
 	}
 	r.applyWrites(txn, r.buffers.decodePreparedWrites(body))
-	if len(sumsBody) > 0 {
-		r.applyWrites(txn, decodeBody(r.buffers, sumsBody, &r.buffers.decoded.sums).Sums)
+	if sums := decodeBody(r.buffers, commitBody, &r.buffers.decoded.commitPrepared).Sums; len(sums) > 0 {
+		r.applyWrites(txn, sums)
 	}
 	r.context.Buffers.Release(body)
 }

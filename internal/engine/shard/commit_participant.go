@@ -284,7 +284,7 @@ func (p *commitParticipant) handleDecision(decision *wire.Decision, message defe
 	switch {
 	case isPrepared && decision.IsCommitted && p.sums.deferUntilLoaded(txn, message):
 	case isPrepared && decision.IsCommitted:
-		p.commitPrepared(txn, decision.Shard)
+		p.commitPrepared(txn, decision.Shard, decision.Timestamp)
 	case isPrepared:
 		p.abortPrepared(txn.Share(), model.OutcomeLockLost)
 	case decision.IsCommitted && !p.hasUnappliedCommit(decision.Txn):
@@ -298,13 +298,14 @@ func (p *commitParticipant) handleDecision(decision *wire.Decision, message defe
 // the decision are both durable, so a successor that does not see the command reaches the same rows. Applying
 // it repeats the writes, which is harmless, because every later write to these rows follows it in the log.
 // The sums of increments are not written before that: earlier sums of their rows may be unapplied.
-func (p *commitParticipant) commitPrepared(txn *transaction, primary model.ShardID) {
+func (p *commitParticipant) commitPrepared(txn *transaction, primary model.ShardID, timestamp model.Timestamp) {
 	writes := p.env.buffers.decodePreparedWrites(p.state.prepared.Get(txn.ID))
 	p.queue.table.replica.prefetchWrites(writes)
 	writeRows(p.rows, writes)
 	p.unappliedCommits.Set(txn.ID, primary)
 	p.releaser.endToken(txn) // The command may fill its entry.
-	p.proposer.proposeLazily(stored.CommitPrepared, txn.ID, p.sums.resolvePrepare(txn, writes))
+	body := stored.CommitPreparedBody{Sums: p.sums.resolvePrepare(txn, writes), Timestamp: timestamp}
+	p.proposer.proposeLazily(stored.CommitPrepared, txn.ID, setBody(&p.env.buffers.proposed.commitPrepared, body))
 	p.votes.keepVoteIfRevoked(txn)
 	p.releaser.endTxn(txn, model.OutcomeCommitted)
 }

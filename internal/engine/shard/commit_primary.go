@@ -62,13 +62,14 @@ func (p *commitPrimary) repeatCommitReply(id model.TxnID, owner model.Owner) {
 // announceDecision tells the participants of a committed transaction, if it has any.
 func (p *commitPrimary) announceDecision(id model.TxnID) {
 	if body := p.state.decisions.Get(id); body != nil {
-		p.unacknowledged.Set(id, slices.Clone(p.env.buffers.decodeCommit(body).Participants))
-		p.sendDecision(id, selectAllShards)
+		decision := p.env.buffers.decodeCommit(body)
+		p.unacknowledged.Set(id, slices.Clone(decision.Participants))
+		p.sendDecision(id, decision.Timestamp, selectAllShards)
 	}
 }
 
-func (p *commitPrimary) sendDecision(id model.TxnID, isSelected func(model.ShardID) bool) {
-	decision := setBody(&p.env.buffers.sentDecision, wire.Decision{Txn: id, Shard: p.env.shard, IsCommitted: true})
+func (p *commitPrimary) sendDecision(id model.TxnID, timestamp model.Timestamp, isSelected func(model.ShardID) bool) {
+	decision := setBody(&p.env.buffers.sentDecision, wire.Decision{Txn: id, Shard: p.env.shard, IsCommitted: true, Timestamp: timestamp})
 	for _, participant := range p.unacknowledged.Get(id) {
 		if isSelected(participant) {
 			p.env.router.Send(participant, decision)
@@ -79,8 +80,13 @@ func (p *commitPrimary) sendDecision(id model.TxnID, isSelected func(model.Shard
 // repeatDecisions follows a possible loss of the messages to or from the participants that isSelected accepts.
 func (p *commitPrimary) repeatDecisions(isSelected func(model.ShardID) bool) {
 	for _, id := range collectSortedIDs(p.unacknowledged.Keys) {
-		p.sendDecision(id, isSelected)
+		p.sendDecision(id, p.getCommitTimestamp(id), isSelected)
 	}
+}
+
+// getCommitTimestamp requires that the state has the decision of id.
+func (p *commitPrimary) getCommitTimestamp(id model.TxnID) model.Timestamp {
+	return p.env.buffers.decodeCommit(p.state.decisions.Get(id)).Timestamp
 }
 
 func (p *commitPrimary) handleDecisionAck(ack *wire.DecisionAck) {
@@ -110,11 +116,14 @@ func (p *commitPrimary) handleDecisionQuery(query *wire.DecisionQuery) {
 	switch {
 	case !isCommitted && !hasNoLocks && !isVictim && !hasOtherPrimary:
 		p.txns.held.holdMessage(id, makeOwnMessage(p.env.context, p.env.shard, query))
-	case isCommitted || p.ensureRefusal(id, func() { p.handleDecisionQuery(query) }):
+	case isCommitted:
+		p.reclaims.closeTxn(id)
+		p.env.router.Send(query.Shard, &wire.Decision{Txn: id, Shard: p.env.shard, IsCommitted: true, Timestamp: p.getCommitTimestamp(id)})
+	case p.ensureRefusal(id, func() { p.handleDecisionQuery(query) }):
 		if p.reclaims.closeTxn(id); query.IsAfterLoss && decision == nil {
 			p.answerAfterLoss(*query)
 		} else {
-			p.env.router.Send(query.Shard, &wire.Decision{Txn: id, Shard: p.env.shard, IsCommitted: isCommitted})
+			p.env.router.Send(query.Shard, &wire.Decision{Txn: id, Shard: p.env.shard})
 		}
 	}
 }

@@ -86,6 +86,7 @@ func TestDecisionIsKeptUntilAcknowledged(t *testing.T) {
 	request.Participants = []model.ShardID{remoteShard}
 	h.requireReplies(request)
 	h.applyProposals()
+	decision.Timestamp = h.replica.state.clockBound
 	h.requireSent(decision, txn.makeCommitReply(wire.CommitApplied))
 	h.advanceTime(h.replica.cluster.Timers.Coordinator)
 	h.requireSent()

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/escrow"
@@ -84,14 +83,14 @@ func (p *sumProposer) resolveWrites(txn *transaction, writes []stored.Write, com
 	k.env.buffers.sums = sums
 }
 
-// resolvePrepare returns the body of the stored.CommitPrepared command for writes, which it reorders, or nil if txn has no increment.
-func (p *sumProposer) resolvePrepare(txn *transaction, writes []stored.Write) codec.Value {
+// resolvePrepare returns the sums of the stored.CommitPrepared command for writes, which it reorders.
+func (p *sumProposer) resolvePrepare(txn *transaction, writes []stored.Write) []stored.Write {
 	if !txn.State.hasIncrements {
 		return nil
 	}
 	sums := slices.DeleteFunc(writes, func(write stored.Write) bool { return !write.IsIncrement })
 	p.resolveWrites(txn, sums, 0)
-	return setBody(&p.increments.env.buffers.proposed.sums, stored.SumsBody{Sums: sums})
+	return sums
 }
 
 // finishSums reports that the stored.Commit or stored.CommitPrepared command of txn has been applied.

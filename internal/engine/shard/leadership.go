@@ -32,6 +32,8 @@ type replica struct {
 	appliedIndex   uint64
 	lastExpiryPass time.Duration
 	isDirty        bool
+	// entryBound is the clock bound of the entry at appliedIndex. It is set before the commands of that entry are applied.
+	entryBound model.Timestamp
 
 	// term is 0 unless this replica leads.
 	term           uint64

@@ -121,6 +121,8 @@ type Decision struct {
 	Txn         model.TxnID
 	Shard       model.ShardID
 	IsCommitted bool
+	// Timestamp is the commit timestamp: the clock bound of the primary's entry. It is 0 after an abort, or if the primary no longer has it.
+	Timestamp model.Timestamp
 }
 
 // Kind implements Message.
@@ -131,6 +133,7 @@ func (m *Decision) Code(c *codec.Codec) {
 	m.Txn.Code(c)
 	codec.Int(c, &m.Shard)
 	codec.Bool(c, &m.IsCommitted)
+	codec.Fixed64(c, &m.Timestamp)
 }
 
 // DecisionAck tells the primary that Shard has durably applied a commit.

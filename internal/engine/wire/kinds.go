@@ -35,6 +35,7 @@ const (
 	snapshotKinds
 	admissionKinds
 	routingKinds
+	promiseKinds
 )
 
 // IsBalancer reports whether package balancer defines the messages of this kind.

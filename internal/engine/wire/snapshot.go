@@ -68,6 +68,8 @@ type SnapshotControl struct {
 	Hold model.Timestamp
 	// Timeout is how long the snapshot lasts without a renewal.
 	Timeout time.Duration
+	// WithCursor, in the step that starts the hold, has the cut enable the shard's change feed, and report CallReply.FeedStart.
+	WithCursor bool
 }
 
 // Kind implements Message.
@@ -82,6 +84,7 @@ func (m *SnapshotControl) Code(c *codec.Codec) {
 	codec.Fixed64(c, &m.Hold)
 	codec.Int(c, &m.Timeout)
 	codec.String(c, &m.Prefix)
+	codec.Bool(c, &m.WithCursor)
 }
 
 // CommitHold asks Coordinator which of Txns have sent no commit request, and to send none for those during Duration.
@@ -255,6 +258,26 @@ type CallReply struct {
 	HistoryKey uint64
 	// Hold is the number of the hold that a SnapshotControl started.
 	Hold model.Timestamp
+	// FeedStart answers the cut of a SnapshotControl.WithCursor.
+	FeedStart FeedStart
+}
+
+// FeedStart locates a snapshot in the log of one shard.
+type FeedStart struct {
+	// The entries from ScanIndex through CutIndex restate the open prepares, and end with the cut. They have no commit, and no other cut.
+	ScanIndex, CutIndex uint64
+	// LossTerm is the first term after the last recovery that may have lost entries, or 0.
+	LossTerm uint64
+	// SealBound is at least the commit timestamp of each write that the snapshot has on this shard.
+	SealBound model.Timestamp
+}
+
+// Code implements codec.Value.
+func (s *FeedStart) Code(c *codec.Codec) {
+	codec.Int(c, &s.ScanIndex)
+	codec.Int(c, &s.CutIndex)
+	codec.Int(c, &s.LossTerm)
+	codec.Int(c, &s.SealBound)
 }
 
 // Kind implements Message.
@@ -276,4 +299,5 @@ func (m *CallReply) Code(c *codec.Codec) {
 	codec.Bool(c, &m.HasRows)
 	codec.Int(c, &m.HistoryKey)
 	codec.Fixed64(c, &m.Hold)
+	m.FeedStart.Code(c)
 }

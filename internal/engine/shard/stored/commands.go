@@ -22,7 +22,7 @@ const (
 // Kind is the type of a command. Each feature's file declares its kinds; parentheses there name the type of a kind's body.
 //
 // Earlier releases have numbered their kinds below 100. A new kind takes the next number in the range of its feature:
-// 100 epochs and leases, 110 commits, 130 victims, 140 restrictions, 150 intents, 160 snapshots and restores, 170 retention.
+// 100 epochs and leases, 110 commits, 130 victims, 140 restrictions, 150 intents, 160 snapshots and restores, 170 retention, 180 the change feed.
 type Kind uint8
 
 // EncodedBody is a body that has already been encoded.

@@ -11,7 +11,7 @@ const (
 	Commit Kind = 3
 	// Prepare (PrepareBody) replicates locks and writes.
 	Prepare Kind = 4
-	// CommitPrepared and AbortPrepared end a prepared transaction. The former has a SumsBody if that holds an increment lock.
+	// CommitPrepared (CommitPreparedBody) and AbortPrepared end a prepared transaction.
 	CommitPrepared Kind = 5
 	AbortPrepared  Kind = 6
 	// ForgetDecision says that every participant has applied a commit.
@@ -29,6 +29,8 @@ type CommitBody struct {
 	// Participants are the shards that have prepared.
 	Participants []model.ShardID
 	Writes       []Write
+	// Timestamp is the commit timestamp, in a KeepDecision only. It is 0 in data of earlier releases.
+	Timestamp model.Timestamp
 }
 
 // Code implements codec.Value.
@@ -37,6 +39,7 @@ func (b *CommitBody) Code(c *codec.Codec) {
 	codec.ReusedInts(c, &b.Participants)
 	codeWrites(c, &b.Writes)
 	skipSlots(c, 2)
+	codeOptionalTimestamp(c, &b.Timestamp)
 }
 
 // PrepareBody is the body of Prepare.
@@ -72,11 +75,24 @@ func (b *PrepareBodyPrefix) Code(c *codec.Codec) {
 	codec.Remainder(c, &rest)
 }
 
-// SumsBody is the body of CommitPrepared. Sums replaces the increments among the prepared writes.
-type SumsBody struct{ Sums []Write }
+// CommitPreparedBody is the body of CommitPrepared. Earlier releases wrote an empty one.
+type CommitPreparedBody struct {
+	// Sums replaces the increments among the prepared writes.
+	Sums []Write
+	// Timestamp is the commit timestamp. It is 0 if the primary committed in an earlier release, or before this shard lost entries.
+	// Either precedes the cut of every valid cursor, whose snapshot therefore includes the transaction.
+	Timestamp model.Timestamp
+}
 
 // Code implements codec.Value.
-func (b *SumsBody) Code(c *codec.Codec) { codeWrites(c, &b.Sums) }
+func (b *CommitPreparedBody) Code(c *codec.Codec) {
+	if c.IsAtEnd() {
+		b.Sums = b.Sums[:0]
+	} else {
+		codeWrites(c, &b.Sums)
+	}
+	codeOptionalTimestamp(c, &b.Timestamp)
+}
 
 // LastCommitBody is the body of SetLastCommit.
 type LastCommitBody struct{ CommitNumber uint64 }

@@ -77,29 +77,32 @@ func TestCommandsMatchGoldenBytes(t *testing.T) {
 		kind Kind
 		body codec.Value
 	}{
-		"Open":                {Open, &OpenBody{Term: 6}},
-		"Commit":              {Commit, &CommitBody{Participants: sampleShards, Writes: sampleWrites}},
-		"Prepare":             {Prepare, &PrepareBody{Token: 7, Primary: sampleShards[0], Writes: sampleWrites, Grants: sampleGrants}},
-		"CommitPrepared":      {CommitPrepared, nil},
-		"AbortPrepared":       {AbortPrepared, nil},
-		"ForgetDecision":      {ForgetDecision, nil},
-		"Fence":               {Fence, &FenceBody{Request: 8, Shards: sampleShards, Grants: sampleGrants}},
-		"LiftFence":           {LiftFence, nil},
-		"Certify":             {Certify, &CertifyBody{Certificate: []byte("certificate")}},
-		"KeepDecision":        {KeepDecision, &CommitBody{Participants: sampleShards}},
-		"KeepEvidence":        {KeepEvidence, &EvidenceBody{DecidedAt: 2005, Evidence: []byte("evidence")}},
-		"Revoke":              {Revoke, &OwnerBody{}},
-		"SetOwner":            {SetOwner, &OwnerBody{Owner: sampleOwner}},
-		"RefuseEarlierOwners": {RefuseEarlierOwners, &OwnerBody{Owner: sampleOwner}},
-		"SetLeaseExtension":   {SetLeaseExtension, &LeaseExtensionBody{Extension: 29}},
-		"SetWitnesses":        {SetWitnesses, &WitnessesBody{Witnesses: Witnesses{MaxSequence: 27, IDs: []uint64{28}}}},
-		"CommitWithDigest":    {Commit, &CommitBody{CallDigest: 1 << 63, Participants: sampleShards, Writes: sampleWrites}},
-		"EndTokens":           {EndTokens, &TokensBody{Tokens: []uint64{2<<40 | 5, 2<<40 | 3}}},
-		"SetEndedTokens":      {SetEndedTokens, &EndedTokensBody{CurrentEpoch: []TokenRange{{30, 31}}, EarlierEpochs: []TokenRange{{3, 4}}}},
-		"SetEpoch":            {SetEpoch, &EpochBody{Epoch: 25}},
-		"KeepResumePoint":     {KeepResumePoint, &ResumePointBody{Point: 25}},
-		"SetClaimFloor":       {SetClaimFloor, &FloorBody{Sequence: 26}},
-		"Cancel":              {Cancel, &OwnerBody{Owner: sampleOwner}},
+		"Open":                        {Open, &OpenBody{Term: 6}},
+		"Commit":                      {Commit, &CommitBody{Participants: sampleShards, Writes: sampleWrites}},
+		"Prepare":                     {Prepare, &PrepareBody{Token: 7, Primary: sampleShards[0], Writes: sampleWrites, Grants: sampleGrants}},
+		"CommitPrepared":              {CommitPrepared, nil},
+		"CommitPreparedWithTimestamp": {CommitPrepared, &CommitPreparedBody{Sums: sampleWrites[:1], Timestamp: 2008}},
+		"KeepDecisionWithTimestamp":   {KeepDecision, &CommitBody{Participants: sampleShards, Timestamp: 2009}},
+		"RaisePrepare":                {RaisePrepare, &TimestampBody{Timestamp: 2010}},
+		"AbortPrepared":               {AbortPrepared, nil},
+		"ForgetDecision":              {ForgetDecision, nil},
+		"Fence":                       {Fence, &FenceBody{Request: 8, Shards: sampleShards, Grants: sampleGrants}},
+		"LiftFence":                   {LiftFence, nil},
+		"Certify":                     {Certify, &CertifyBody{Certificate: []byte("certificate")}},
+		"KeepDecision":                {KeepDecision, &CommitBody{Participants: sampleShards}},
+		"KeepEvidence":                {KeepEvidence, &EvidenceBody{DecidedAt: 2005, Evidence: []byte("evidence")}},
+		"Revoke":                      {Revoke, &OwnerBody{}},
+		"SetOwner":                    {SetOwner, &OwnerBody{Owner: sampleOwner}},
+		"RefuseEarlierOwners":         {RefuseEarlierOwners, &OwnerBody{Owner: sampleOwner}},
+		"SetLeaseExtension":           {SetLeaseExtension, &LeaseExtensionBody{Extension: 29}},
+		"SetWitnesses":                {SetWitnesses, &WitnessesBody{Witnesses: Witnesses{MaxSequence: 27, IDs: []uint64{28}}}},
+		"CommitWithDigest":            {Commit, &CommitBody{CallDigest: 1 << 63, Participants: sampleShards, Writes: sampleWrites}},
+		"EndTokens":                   {EndTokens, &TokensBody{Tokens: []uint64{2<<40 | 5, 2<<40 | 3}}},
+		"SetEndedTokens":              {SetEndedTokens, &EndedTokensBody{CurrentEpoch: []TokenRange{{30, 31}}, EarlierEpochs: []TokenRange{{3, 4}}}},
+		"SetEpoch":                    {SetEpoch, &EpochBody{Epoch: 25}},
+		"KeepResumePoint":             {KeepResumePoint, &ResumePointBody{Point: 25}},
+		"SetClaimFloor":               {SetClaimFloor, &FloorBody{Sequence: 26}},
+		"Cancel":                      {Cancel, &OwnerBody{Owner: sampleOwner}},
 		"SetRestrictionArchive": {
 			SetRestrictionArchive, &ArchiveBody{Segment: 30, OpenedAt: 31, Floor: 32, PreviousFloor: 33, DeletedBy: 34},
 		},
@@ -125,6 +128,14 @@ func TestArchivedRestrictionMatchesGoldenBytes(t *testing.T) {
 	require.Equal(t, record, decoded)
 	record.ResumePoint = 38
 	require.Equal(t, readGoldenEntry(t, "ResumedRestriction"), codec.Marshal(record))
+}
+
+func TestBodiesWithoutTimestampResetAReusedOne(t *testing.T) {
+	decision, commit := &CommitBody{Timestamp: 1}, &CommitPreparedBody{Sums: sampleWrites, Timestamp: 1}
+	decodeEntry(t, readGoldenEntry(t, "KeepDecision"), KeepDecision, decision)
+	decodeEntry(t, readGoldenEntry(t, "CommitPrepared"), CommitPrepared, commit)
+	require.Zero(t, decision.Timestamp)
+	require.Equal(t, &CommitPreparedBody{Sums: []Write{}}, commit)
 }
 
 func TestRetentionVersion1Decodes(t *testing.T) {

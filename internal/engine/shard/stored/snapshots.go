@@ -46,7 +46,5 @@ type RestoreStep struct {
 func (b *RestoreStep) Code(c *codec.Codec) {
 	b.State.Code(c)
 	codec.Bytes(c, (*[]byte)(&b.Rows))
-	if b.OutcomeFloor != 0 || c.IsDecoding() && !c.IsAtEnd() {
-		codec.Fixed64(c, &b.OutcomeFloor)
-	}
+	codeOptionalTimestamp(c, &b.OutcomeFloor)
 }
