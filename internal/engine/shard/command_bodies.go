@@ -43,8 +43,12 @@ func (b *buffers) decodePrepare(body []byte) *stored.PrepareBody {
 	return decodeBody(b, body, &b.decoded.prepare)
 }
 
+func (b *buffers) decodePreparePrefix(body []byte) *stored.PrepareBodyPrefix {
+	return decodeBody(b, body, (*stored.PrepareBodyPrefix)(&b.decoded.prepare))
+}
+
 func (b *buffers) decodePreparedWrites(body []byte) []stored.Write {
-	return decodeBody(b, body, (*stored.PrepareBodyPrefix)(&b.decoded.prepare)).Writes
+	return b.decodePreparePrefix(body).Writes
 }
 
 func (b *buffers) decodeFence(body []byte) *stored.FenceBody {

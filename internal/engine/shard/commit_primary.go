@@ -86,6 +86,9 @@ func (p *commitPrimary) repeatDecisions(isSelected func(model.ShardID) bool) {
 
 // getCommitTimestamp requires that the state has the decision of id.
 func (p *commitPrimary) getCommitTimestamp(id model.TxnID) model.Timestamp {
+	if seededbug.IsActive(seededbug.UnstoredDecisionTimestamp) {
+		return p.env.context.NextTimestamp()
+	}
 	return p.env.buffers.decodeCommit(p.state.decisions.Get(id)).Timestamp
 }
 

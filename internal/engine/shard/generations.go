@@ -67,19 +67,12 @@ func (p *commitPrimary) answerAfterLoss(query wire.DecisionQuery) {
 // DescribeState implements replication.StateMachine.
 func (r *replica) DescribeState(unapplied [][]byte) recoveryplan.ShardState {
 	result := recoveryplan.ShardState{Restore: r.state.restore}
-	prepared, decided := map[model.TxnID][]byte{}, map[model.TxnID][]byte{}
-	for txn := range r.state.prepared.Keys {
-		prepared[txn] = r.state.prepared.Get(txn)
-	}
+	decided := map[model.TxnID][]byte{}
 	for txn := range r.state.decisions.Keys {
 		decided[txn] = r.state.decisions.Get(txn)
 	}
 	visitCommand := func(kind stored.Kind, txn model.TxnID, body []byte) error {
 		switch kind { //nolint:exhaustive // No other command changes the result.
-		case stored.Prepare:
-			prepared[txn] = body
-		case stored.CommitPrepared, stored.AbortPrepared:
-			delete(prepared, txn)
 		case stored.Commit:
 			decided[txn] = body
 		case stored.ForgetDecision:
@@ -95,8 +88,10 @@ func (r *replica) DescribeState(unapplied [][]byte) recoveryplan.ShardState {
 		_ = stored.VisitCommands(data, visitCommand) // Apply reports a malformed entry.
 	}
 	maps.DeleteFunc(decided, func(_ model.TxnID, body []byte) bool { return len(r.buffers.decodeCommit(body).Participants) == 0 })
-	for _, txn := range sortTxnIDs(prepared)[:min(len(prepared), maxDescribedTxnCount)] {
-		result.Prepares = append(result.Prepares, recoveryplan.Prepare{Txn: txn, Primary: r.buffers.decodePrepare(prepared[txn]).Primary})
+	prepares := collectProposedPrepares(r.state.prepared, unapplied)
+	preparedTxns := prepares.listTxns()
+	for _, txn := range preparedTxns[:min(len(preparedTxns), maxDescribedTxnCount)] {
+		result.Prepares = append(result.Prepares, recoveryplan.Prepare{Txn: txn, Primary: r.buffers.decodePrepare(prepares.findBody(txn)).Primary})
 	}
 	for _, txn := range sortTxnIDs(decided)[:min(len(decided), maxDescribedTxnCount)] {
 		result.Decisions = append(result.Decisions, recoveryplan.Decision{Txn: txn, Participants: slices.Clone(r.buffers.decodeCommit(decided[txn]).Participants)})

@@ -104,6 +104,7 @@ func (r *replica) openRestoredTable(openIndex uint64, content restoredLocks) {
 	}
 	r.set.startSweeps()
 	r.table.auditor.start()
+	r.table.feed.start()
 	r.markDirty()
 }
 

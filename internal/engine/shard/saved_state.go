@@ -49,6 +49,9 @@ func (r *replica) SaveState() []byte {
 	if r.state.clockBound != 0 {
 		batch = r.buffers.appendClockBound(batch, r.state.clockBound)
 	}
+	if r.state.isFeedEnabled() {
+		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.EnableFeed, model.TxnID{}, &stored.TimestampBody{Timestamp: r.state.feedExpiry})
+	}
 	if r.state.longestLease != 0 {
 		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetLease, model.TxnID{}, &stored.LeaseBody{Lease: r.state.longestLease})
 	}

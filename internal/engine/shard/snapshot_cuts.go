@@ -24,6 +24,8 @@ type snapshotCutter struct {
 	views      *snapshotViews
 	restrictor *restrictor
 	sums       *sumProposer
+	feed       *feedKeeper
+	replica    *replica
 	// flushTable grants the free locks. Otherwise a sequence of holds could starve their waiters.
 	flushTable func()
 
@@ -45,6 +47,8 @@ type snapshotCut struct {
 	includedTxns                 []*transaction
 	expiry                       time.Duration
 	isCutApplied, isSealProposed bool
+	// feedStart is filled while the commands are applied. Its ScanIndex stays 0 for a snapshot without a cursor.
+	feedStart wire.FeedStart
 }
 
 func (c *snapshotCutter) handleControl(from caller, request *wire.SnapshotControl) {
@@ -136,7 +140,9 @@ func (c *snapshotCutter) cutSnapshot(from caller, hold *snapshotHold) {
 	}
 	body := &stored.Cut{Timeout: hold.request.Timeout}
 	c.excludeResumes(hold)
-	if hold.request.Step == wire.StepHoldAndCut && len(hold.orderedTxns)+len(hold.resumingTxns) == 0 && !c.hasUnappliedWrites(hold.request.Prefix) {
+	// A cursor needs the index of a cut that no leader change can lose.
+	canOpenAtOnce := hold.request.Step == wire.StepHoldAndCut && !hold.request.WithCursor
+	if canOpenAtOnce && len(hold.orderedTxns)+len(hold.resumingTxns) == 0 && !c.hasUnappliedWrites(hold.request.Prefix) {
 		c.openAtOnce(from, hold, body)
 		return
 	}
@@ -148,8 +154,11 @@ func (c *snapshotCutter) cutSnapshot(from caller, hold *snapshotHold) {
 		cut.owners[txn] = txn.State.owner
 		body.IncludedTxns = append(body.IncludedTxns, txn.ID)
 	}
-	c.cuts = append(c.cuts, cut)
-	c.proposer.propose(stored.CutSnapshot, cut.id, body)
+	if c.cuts = append(c.cuts, cut); hold.request.WithCursor {
+		c.feed.proposeCut(cut.id, body)
+	} else {
+		c.proposer.propose(stored.CutSnapshot, cut.id, body)
+	}
 }
 
 // hasUnappliedWrites counts any sum, and a commit whose locks were released early, because their keys are not known here. It also counts
@@ -200,8 +209,14 @@ func (c *snapshotCutter) hasLaterEntry(txn *transaction) bool {
 
 func (c *snapshotCutter) finishCommand(kind stored.Kind, id wire.SnapshotID) {
 	if index := slices.IndexFunc(c.cuts, func(cut *snapshotCut) bool { return cut.id == id }); index >= 0 {
-		if c.cuts[index].isCutApplied = true; kind == stored.SealSnapshot {
-			c.cuts[index].caller.sendReply(wire.CallReply{Hold: c.cuts[index].hold})
+		switch cut, r := c.cuts[index], c.replica; kind {
+		case stored.EnableFeed:
+			cut.feedStart.ScanIndex = r.appliedIndex
+		case stored.CutSnapshot:
+			cut.isCutApplied, cut.feedStart.CutIndex = true, r.appliedIndex
+		default:
+			cut.feedStart.LossTerm, cut.feedStart.SealBound = r.state.generation.loss, r.entryBound
+			cut.caller.sendReply(wire.CallReply{Hold: cut.hold, FeedStart: cut.feedStart})
 			c.cuts = slices.Delete(c.cuts, index, index+1)
 		}
 	}

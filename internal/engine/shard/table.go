@@ -46,6 +46,7 @@ type table struct {
 	intents     *intentKeeper
 	restores    *restoreKeeper
 	snapshots   *snapshotCutter
+	feed        *feedKeeper
 	increments  *incrementKeeper
 	sums        *sumProposer
 }

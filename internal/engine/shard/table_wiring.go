@@ -82,9 +82,10 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 		votes: t.votes, releaser: t.releaser, refusals: &r.state.refusals, findCommit: r.findCommit, digests: &r.state.callDigests, tokens: tokens,
 		auditor: t.auditor, loadForRequest: r.loadForRequest, increments: t.increments,
 	}
+	t.feed = &feedKeeper{env: env, state: &r.state, proposer: t.proposer, votes: t.votes, canPropose: r.hasLeasedTable}
 	t.snapshots = &snapshotCutter{
 		env: env, proposer: t.proposer, reclaims: reclaims, restores: t.restores, views: &r.views, flushTable: t.flush, restrictor: t.restrictor,
-		sums: t.sums,
+		sums: t.sums, feed: t.feed, replica: r,
 	}
 	t.snapshots.holds = &holdKeeper{env: env, txns: txns, onAnswered: t.snapshots.handleAnsweredHold, deliverDeferred: r.deliverDeferred}
 	t.claims.holds = t.snapshots.holds

@@ -256,10 +256,10 @@ type CallReply struct {
 	Restore    model.RestoreState
 	HasRows    bool
 	HistoryKey uint64
-	// Hold is the number of the hold that a SnapshotControl started.
-	Hold model.Timestamp
 	// FeedStart answers the cut of a SnapshotControl.WithCursor.
 	FeedStart FeedStart
+	// Hold is the number of the hold that a SnapshotControl started.
+	Hold model.Timestamp
 }
 
 // FeedStart locates a snapshot in the log of one shard.

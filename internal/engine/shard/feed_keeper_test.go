@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+)
+
+// takeProposedKinds applies the proposals, and returns their commands except for clock bounds and ended tokens.
+func (h *protocolHarness) takeProposedKinds() (kinds []stored.Kind) {
+	h.replica.table.proposer.proposeBatch()
+	for _, entry := range h.group.proposals {
+		require.NoError(h.t, stored.VisitCommands(entry, func(kind stored.Kind, _ model.TxnID, _ []byte) error {
+			if kind != stored.AdvanceClock && kind != stored.EndTokens {
+				kinds = append(kinds, kind)
+			}
+			return nil
+		}))
+	}
+	h.applyProposals()
+	return kinds
+}
+
+func TestFeedLastsForItsRetentionAfterTheLastRead(t *testing.T) {
+	h := newProtocolHarness(t)
+	h.replica.noteFeedReader()
+	require.Equal(t, []stored.Kind{stored.EnableFeed}, h.takeProposedKinds())
+	h.replica.noteFeedReader()
+	require.Empty(t, h.takeProposedKinds())
+
+	h.loseLeader()
+	require.NoError(t, h.replica.RestoreState(h.replica.SaveState()))
+	retention := h.replica.cluster.Limits.ChangeRetention
+	for _, isEnabled := range []bool{true, false} {
+		h.advanceTime(retention * 3 / 4)
+		h.replica.table.feed.canPropose = func() bool { return true } // The lease of fakeGroup is shorter than the retention.
+		h.advanceTime(feedInterval)
+		h.applyProposals()
+		require.Equal(t, isEnabled, h.replica.state.isFeedEnabled())
+	}
+}
+
+func TestHeartbeatsEndWithTheirReader(t *testing.T) {
+	h := newProtocolHarness(t)
+	h.replica.noteFeedReader()
+	h.applyProposals()
+	firstIndex := h.replica.appliedIndex
+	for range 4 * feedReaderTimeout / feedInterval {
+		h.advanceTime(feedInterval)
+		h.applyProposals()
+	}
+	require.InDelta(t, int(feedReaderTimeout/feedInterval), h.replica.appliedIndex-firstIndex, 1)
+}
