@@ -46,13 +46,13 @@ func TestIncompleteBackupWithAPendingManifestIsReplaced(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf(rowFileFormat, 0)), nil, 0o600))
 	// The callback sees the directory as a process that is killed during this write leaves it.
 	require.Error(t, WriteFileAtomically(filepath.Join(directory, manifestName), func(io.Writer) error {
-		require.NoError(t, removeRowFiles(directory))
+		require.NoError(t, removeIncompleteBackup(directory))
 		return io.ErrUnexpectedEOF
 	}))
 	for _, name := range []string{manifestName, "." + manifestName, "." + manifestName + ".swp"} {
 		path := filepath.Join(directory, name)
 		require.NoError(t, os.WriteFile(path, nil, 0o600))
-		require.ErrorContains(t, removeRowFiles(directory), "is not empty: it has "+name)
+		require.ErrorContains(t, removeIncompleteBackup(directory), "is not empty: it has "+name)
 		require.NoError(t, os.Remove(path))
 	}
 }

@@ -39,7 +39,10 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, progress
 	if err := runForEachFile(ctx, partitionCount, files.checkUniqueKeys); err != nil {
 		return Totals{}, err
 	}
-	return loadRowFiles(ctx, store, files)
+	totals := sumTotals(files.expected)
+	return totals, loadRows(ctx, store, totals, func(ctx context.Context, addRow rowVisitor) error {
+		return runForEachFile(ctx, partitionCount, func(ctx context.Context, index int) error { return files.readFile(ctx, index, addRow) })
+	}, progress)
 }
 
 // writePartitions copies the rows of input to files, so that equal keys are in the same one.

@@ -12,14 +12,18 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/google/renameio/v2"
 
 	"github.com/edgechase/edgechase/internal/base/interruptible"
+	"github.com/edgechase/edgechase/internal/operator/backup/changelog"
 )
 
 const (
 	manifestName  = "manifest.json"
 	formatVersion = 1
+	// archiveFormatVersion keeps an earlier release from restoring an archive without its changes.
+	archiveFormatVersion = 2
 )
 
 // manifest is written last, so a directory without one is an incomplete backup.
@@ -30,6 +34,35 @@ type manifest struct {
 	// Totals is the sum of Files, which reveals a lost or changed element.
 	Totals Totals   `json:"totals"`
 	Files  []Totals `json:"files"`
+	// Archive is nil for a backup without changes.
+	Archive *archiveState `json:"archive,omitempty"`
+}
+
+// TimeRange has the times to which an archive can be restored, including both ends.
+type TimeRange struct {
+	Earliest time.Time `json:"earliest_time"`
+	Latest   time.Time `json:"latest_time"`
+}
+
+func (r TimeRange) String() string { return formatTime(r.Earliest) + " to " + formatTime(r.Latest) }
+
+func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339Nano) }
+
+// archiveState is the durable part of an archive's changes. Each checkpoint replaces it.
+type archiveState struct {
+	TimeRange
+	// Cursor continues the feed after End.
+	Cursor        string             `json:"cursor"`
+	StartChecksum uint64             `json:"start_checksum,string"`
+	End           changelog.Position `json:"end"`
+	// Checksum covers the other fields, and binds them to the rows.
+	Checksum Checksum `json:"checksum"`
+}
+
+func (m *manifest) computeArchiveChecksum() Checksum {
+	a := m.Archive
+	return Checksum(xxhash.Sum64(fmt.Appendln(nil, m.ClusterID, uint64(m.Totals.Checksum), uint64(m.Totals.RequestRecordChecksum),
+		a.Earliest.UnixNano(), a.Latest.UnixNano(), a.Cursor, a.StartChecksum, a.End.FileIndex, a.End.Bytes, a.End.Checksum)))
 }
 
 func sumTotals(parts []Totals) (sum Totals) {
@@ -40,6 +73,9 @@ func sumTotals(parts []Totals) (sum Totals) {
 }
 
 func writeManifest(directory string, content *manifest) error {
+	if content.Archive != nil {
+		content.Archive.Checksum = content.computeArchiveChecksum()
+	}
 	return WriteFileAtomically(filepath.Join(directory, manifestName), func(output io.Writer) error {
 		encoder := json.NewEncoder(output)
 		encoder.SetIndent("", "  ")
@@ -78,8 +114,11 @@ func readManifest(ctx context.Context, directory string) (*manifest, error) {
 	switch err := json.Unmarshal(encoded, content); {
 	case err != nil:
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
-	case content.FormatVersion != formatVersion:
-		return nil, fmt.Errorf("%s has format version %d, expected %d", path, content.FormatVersion, formatVersion)
+	case content.FormatVersion != formatVersion && content.FormatVersion != archiveFormatVersion:
+		return nil, fmt.Errorf("%s has format version %d, expected %d or %d", path, content.FormatVersion, formatVersion, archiveFormatVersion)
+	case (content.Archive != nil) != (content.FormatVersion == archiveFormatVersion),
+		content.Archive != nil && content.Archive.Checksum != content.computeArchiveChecksum():
+		return nil, fmt.Errorf("%s is damaged: its field archive is missing, or does not match its checksum", path)
 	case len(content.Files) == 0 || sumTotals(content.Files) != content.Totals:
 		return nil, fmt.Errorf("%s is damaged: its %d files have %v, expected %v", path, len(content.Files), sumTotals(content.Files), content.Totals)
 	}

@@ -13,15 +13,16 @@ import (
 // progressBatchRows is the number of rows between two updates of a Progress by one goroutine.
 const progressBatchRows = 4096
 
-// Progress writes the current step and its row count once a second.
+// Progress writes the current step and its row count once a second, unless the step is empty.
 type Progress struct {
+	output   io.Writer
 	step     atomic.Pointer[string]
 	rowCount atomic.Int64
 }
 
-// StartProgress reports to output until stop is called.
+// StartProgress reports to output, which must be safe for concurrent use, until stop is called.
 func StartProgress(output io.Writer) (progress *Progress, stop func()) {
-	progress = new(Progress)
+	progress = &Progress{output: output}
 	progress.startStep("starting")
 	stopped, start := make(chan struct{}), time.Now()
 	go func() {
@@ -30,11 +31,17 @@ func StartProgress(output io.Writer) (progress *Progress, stop func()) {
 			case <-stopped:
 				return
 			case <-ticks:
-				fmt.Fprintf(output, "%4.0f s  %s: %d done\n", time.Since(start).Seconds(), *progress.step.Load(), progress.rowCount.Load())
+				if step := *progress.step.Load(); step != "" {
+					progress.reportLine("%4.0f s  %s: %d done", time.Since(start).Seconds(), step, progress.rowCount.Load())
+				}
 			}
 		}
 	}()
 	return progress, func() { stopped <- struct{}{} }
+}
+
+func (p *Progress) reportLine(format string, arguments ...any) {
+	fmt.Fprintf(p.output, format+"\n", arguments...)
 }
 
 func (p *Progress) startStep(step string) {

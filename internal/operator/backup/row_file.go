@@ -89,7 +89,7 @@ func (f *rowFiles) readFile(ctx context.Context, index int, visit func(key, valu
 	defer file.Close()
 	var actual rowCounter
 	var batch model.RowList
-	for stream := s2.NewReader(interruptible.NewReader(ctx, file)); ; {
+	for stream := s2.NewReader(interruptible.NewReader(ctx, file), s2.ReaderAllocBlock(batchBytes)); ; {
 		if batch, err = readBatch(stream, batch); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {

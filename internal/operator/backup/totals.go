@@ -1,5 +1,6 @@
 // Package backup copies all rows of a cluster to and from files: a directory of checksummed row files, or JSON Lines.
-// Input is checked completely before the cluster is changed. docs/backup.md describes both formats.
+// An archive is such a directory with a log of the later changes. Input is checked completely before the cluster is changed.
+// docs/backup.md describes the formats.
 package backup
 
 import (
@@ -48,6 +49,10 @@ func (t *Totals) add(other Totals) {
 	t.Checksum += other.Checksum
 	t.RequestRecordCount += other.RequestRecordCount
 	t.RequestRecordChecksum += other.RequestRecordChecksum
+}
+
+func (t *Totals) subtract(other Totals) {
+	t.add(Totals{-other.RowCount, -other.Checksum, -other.RequestRecordCount, -other.RequestRecordChecksum})
 }
 
 // rowCounter computes the Totals of rows.
