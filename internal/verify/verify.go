@@ -9,7 +9,8 @@
 //     their changes the wait-for graph (P1 to P4, P6, P7).
 //  3. Package serializability executes the commits in a serial order, partitioned
 //     by key (P5), while this package checks each outcome (P8, P9).
-//  4. Package findings collects the records of the transactions in any finding.
+//  4. Package changefeed compares the records of feed consumers and of restores, if there are any, with the commits (P5).
+//  5. Package findings collects the records of the transactions in any finding.
 //
 // docs/verification.md describes the method and its assumptions.
 package verify
@@ -20,6 +21,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/edgechase/edgechase/internal/verify/changefeed"
 	"github.com/edgechase/edgechase/internal/verify/findings"
 	"github.com/edgechase/edgechase/internal/verify/lockreplay"
 	"github.com/edgechase/edgechase/internal/verify/report"
@@ -109,6 +111,9 @@ func (v *verifier) runPasses(ctx context.Context) (*Report, error) {
 	if err := serializability.ReplayHistories(ctx, serializability.Options{
 		Survey: logs, Findings: found, Report: result, MaxKeysPerPass: v.maxKeysPerPass, VisitAttempt: outcomes.checkAttempt,
 	}); err != nil {
+		return nil, err
+	}
+	if err := changefeed.CheckConsumers(ctx, logs, found, result); err != nil {
 		return nil, err
 	}
 	if err := found.ReviewFindings(ctx, v.input, result); err != nil {

@@ -51,6 +51,8 @@ type Options struct {
 	FaultTimes []time.Duration
 
 	Snapshots SnapshotOptions
+	// ReadsChanges adds consumers of the change feed, whose records are part of the history.
+	ReadsChanges bool
 
 	ResultsPath, HistoryPath string
 	// Progress, if not nil, receives one line per second.
@@ -181,6 +183,7 @@ func (r *runner) execute(ctx context.Context, source trace.Source, header histor
 	summary := Summary{
 		Source: header.Source, Seed: header.Seed, Part: r.options.Part.String(), Failures: []string{}, Warnings: []string{},
 	}
+	finishConsumers := r.startConsumers(ctx)
 	startCPU := readProcessCPU()
 	stopMonitor := r.startMonitor(ctx, servers)
 	stopSnapshots := r.startSnapshots(ctx)
@@ -201,6 +204,9 @@ func (r *runner) execute(ctx context.Context, source trace.Source, header histor
 	summary.Snapshots = r.recorder.snapshots.summarize()
 	if ctx.Err() == nil && !r.options.SkipFinalRead {
 		summary.FinalRead = r.readWrittenRows(ctx)
+	}
+	if feedErr := finishConsumers(); feedErr != nil && ctx.Err() == nil {
+		summary.addFailure("%v", feedErr)
 	}
 	err = errors.Join(err, r.recorder.close())
 	r.recorder.statistics.addToSummary(&summary)

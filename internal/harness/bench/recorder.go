@@ -71,6 +71,12 @@ func (r *recorder) addAttempt(finished *record) {
 	r.addAttemptLocked(finished)
 }
 
+func (r *recorder) addFeedRecord(record *history.Attempt) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.appendHistory(record)
+}
+
 // addGraphMember records the first attempt of a transaction with a barrier.
 func (r *recorder) addGraphMember(ended *execution) {
 	if r.graphs != nil {

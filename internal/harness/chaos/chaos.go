@@ -41,6 +41,9 @@ type Options struct {
 	// on to search for bugs. See journal/local-cluster-and-chaos.md.
 	Overlap bool
 
+	// KeepsArchive runs "backup --follow" beside the load, and checks restores of its archive against the load's consumers of the change feed.
+	KeepsArchive bool
+
 	// LoadArguments are the flags of the bench command that select the load, and LoadInput is its standard input.
 	LoadArguments []string
 	LoadInput     io.Reader
@@ -103,11 +106,19 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if err := runCluster(ctx, &options, report); err != nil || ctx.Err() != nil {
 		return nil, cmp.Or(context.Cause(ctx), errors.Join(err, report.Err()))
 	}
+	historyPaths := []string{options.HistoryPath}
+	if report.Archive != nil {
+		if path, err := recordRestores(ctx, &options, report); err != nil {
+			report.addFailure(err)
+		} else {
+			historyPaths = append(historyPaths, path)
+		}
+	}
 	fmt.Fprintln(options.Progress, "verifying the records")
 	var err error
 	report.Report, err = verify.CheckFiles(ctx, verify.Options{
 		DataDirectories: []string{options.Cluster.Directory},
-		HistoryPaths:    []string{options.HistoryPath},
+		HistoryPaths:    historyPaths,
 	})
 	if err != nil {
 		return nil, errors.Join(err, report.Err())
@@ -210,9 +221,11 @@ func runLoadWithFaults(ctx context.Context, faults *injector, report *Report) (e
 			cancel()
 		}
 	})
+	stopFollowers := startFollowers(ctx, faults.cluster, options)
 	report.Load, err = runLoad(ctx, faults.cluster, options, faults.generator.Store)
 	endFaults()
 	injection.Wait()
+	stopFollowers(report)
 	report.Faults = faults.results
 	if err != nil {
 		return err

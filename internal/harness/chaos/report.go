@@ -79,6 +79,7 @@ type Report struct {
 	Kinds           map[string]KindSummary        `json:"fault_kinds"`
 	Faults          []FaultResult                 `json:"faults"`
 	Load            bench.Summary                 `json:"load"`
+	Archive         *ArchiveSummary               `json:"archive,omitempty"`
 }
 
 func (r *Report) addFailure(err error) {
@@ -139,6 +140,9 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(text, "warning: a failover took %v ms; the target is %v ms\n", r.Longest.Failover, target)
 	}
 	r.writeLatencies(text)
+	if archive := r.Archive; archive != nil {
+		fmt.Fprintf(text, "the archive covers %.1f s, through %d kills of backup --follow\n", archive.Latest.Sub(archive.Earliest).Seconds(), archive.KillCount)
+	}
 	result := "PASS"
 	if !r.OK {
 		result = "FAIL"

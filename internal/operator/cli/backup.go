@@ -86,6 +86,7 @@ With --follow, it then prints a line that starts with "following", and archives 
 restore and export can read such an archive at any time that it covers. The same command continues an existing archive.`
 	directory := command.Flags().String("output-dir", "", "the `DIR` to write to: new, empty, with an incomplete backup, or with an archive to continue")
 	isFollowing := command.Flags().Bool("follow", false, "archive changes after the backup, until interrupted")
+	cobra.CheckErr(command.Flags().MarkHidden("follow")) // The nodes serve no changes yet.
 	bindRowTransfer(command, "backed up", func(ctx context.Context, transfer *rowTransfer) (fmt.Stringer, error) {
 		if !*isFollowing {
 			return backup.Backup(ctx, transfer.store, transfer.clusterID, *directory, transfer.progress)

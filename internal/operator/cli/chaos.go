@@ -78,7 +78,7 @@ func (f *chaosFlags) completeOptions(command *cobra.Command) (err error) {
 		options.Duration = load.Workload.Duration
 	}
 	options.Seed = load.Workload.Seed
-	options.HistoryPath = load.HistoryPath
+	options.HistoryPath, options.KeepsArchive = load.HistoryPath, load.ReadsChanges
 	options.StartAt = load.StartAt
 	options.Progress = command.ErrOrStderr()
 	options.LoadArguments = f.listLoadArguments(command)

@@ -59,6 +59,9 @@ func (f *loadFlags) register(command *cobra.Command) {
 	flags.DurationVar(&f.options.Snapshots.SumInterval, "snapshot-interval", 0, "also sum all rows in a snapshot at this interval (default: never)")
 	flags.Float64Var(&f.options.Snapshots.ListingRate, "listing-rate", 0, "also list 100 rows of one tag in this many snapshots per second")
 	flags.BoolVar(&f.options.Snapshots.AreListingsUntagged, "untagged-listings", false, "make each listing of --listing-rate cover all shards")
+	flags.BoolVar(&f.options.ReadsChanges, "changes", false, "also record two consumers of the change feed in the history, which restart from their cursors; "+
+		"chaos also keeps an archive, and restores it")
+	cobra.CheckErr(flags.MarkHidden("changes")) // The nodes serve no changes yet.
 	command.MarkFlagsMutuallyExclusive("clients", "rate")
 	for _, name := range []string{"workload", "rate", "clients", "param"} {
 		command.MarkFlagsMutuallyExclusive("trace", name)
@@ -74,6 +77,9 @@ func (f *loadFlags) validateForShards(shardCount int) error {
 	}
 	if share := f.options.DuplicateShare; !(share >= 0 && share <= 1) {
 		return usageError{fmt.Errorf("--duplicate-share %v must be 0 to 1", share)}
+	}
+	if f.options.ReadsChanges && f.options.HistoryPath == "" {
+		return usageError{errors.New("--changes requires --history")}
 	}
 	const maxListingRate = 100_000
 	if snapshots := f.options.Snapshots; snapshots.SumInterval < 0 || !(snapshots.ListingRate >= 0 && snapshots.ListingRate <= maxListingRate) {
@@ -140,8 +146,8 @@ func (f *loadFlags) run(command *cobra.Command, cluster *config.Cluster) (bench.
 	shardCount := config.DefaultShardCount
 	if f.options.Pipeline = f.options.Pipeline || f.options.Idempotent; cluster != nil {
 		shardCount = cluster.ShardCount
-	} else if f.options.Snapshots != (bench.SnapshotOptions{}) || f.options.Pipeline {
-		return bench.Summary{}, usageError{errors.New("--pipeline, --idempotent, --snapshot-interval and --listing-rate require --config")}
+	} else if f.options.Snapshots != (bench.SnapshotOptions{}) || f.options.Pipeline || f.options.ReadsChanges {
+		return bench.Summary{}, usageError{errors.New("--pipeline, --idempotent, --changes, --snapshot-interval and --listing-rate require --config")}
 	}
 	if err := f.validateForShards(shardCount); err != nil {
 		return bench.Summary{}, err

@@ -19,6 +19,7 @@ type attemptJSON struct {
 	Increments    []Increment   `json:"increments,omitempty"`
 	Request       Request       `json:"request,omitzero"`
 	Reads         []writeJSON   `json:"reads,omitempty"`
+	Feed          FeedRecord    `json:"feed,omitzero"`
 	Finish        string        `json:"finish,omitempty"`
 	IsPipelined   bool          `json:"pipelined,omitempty"`
 	HasOnlyAdds   bool          `json:"only_add_steps,omitempty"`
@@ -55,7 +56,7 @@ type writeJSON struct {
 func (a *Attempt) MarshalJSON() ([]byte, error) {
 	form := attemptJSON{
 		Txn: a.Txn, Label: a.Label, Priority: a.Priority, StartTime: a.StartTime,
-		Finish: a.Finish, FinishTime: a.FinishTime, EndTime: a.EndTime, Outcome: a.Outcome.String(),
+		Feed: a.Feed, Finish: a.Finish, FinishTime: a.FinishTime, EndTime: a.EndTime, Outcome: a.Outcome.String(),
 		CertificateID: a.CertificateID, Cycle: a.Cycle, OmittedCount: a.OmittedMemberCount, ResumeNode: a.ResumeNode,
 		IsFinalRead: a.IsFinalRead, IsPipelined: a.IsPipelined, HasOnlyAdds: a.HasOnlyAddSteps, LockPoint: a.LockPoint,
 		Increments: escapeIncrements(a.Increments), Request: Request{escapeBytes(a.Request.Key), a.Request.ResultHashes},
@@ -72,6 +73,20 @@ func (a *Attempt) MarshalJSON() ([]byte, error) {
 	}
 	for _, read := range a.Reads {
 		form.Reads = append(form.Reads, writeJSON{Key: escapeBytes(read.Key), Value: escapeValue(read.Value)})
+	}
+	return json.Marshal(form)
+}
+
+// MarshalJSON escapes the key and the value like those of an Attempt.
+func (c *Change) MarshalJSON() ([]byte, error) {
+	form := struct {
+		writeJSON
+		Txn             model.TxnID `json:"txn_id,omitzero"`
+		CommitTimestamp int64       `json:"commit_timestamp,omitempty"`
+		Delta           *int64      `json:"delta,omitempty"`
+	}{writeJSON{escapeBytes(c.Key), escapeValue(c.Value)}, c.Txn, c.CommitTimestamp, nil}
+	if c.IsIncrement {
+		form.Delta = &c.Delta
 	}
 	return json.Marshal(form)
 }

@@ -7,7 +7,7 @@ import "github.com/edgechase/edgechase/internal/base/codec"
 // then an empty record that marks a complete file.
 const (
 	fileMagic = "EDGECHASE-HISTORY"
-	// formatVersion 1 has no snapshots or lock points, 2 no omitted member counts or resume nodes, 3 no HasOnlyAddSteps, and 4 no increments or requests.
+	// formatVersion 1 has no snapshots or lock points, 2 no omitted member counts or resume nodes, 3 no HasOnlyAddSteps, and 4 no increments, requests or feed records.
 	formatVersion = 5
 
 	// maxRecordBytes bounds the allocation that a damaged length prefix can cause.
@@ -19,6 +19,7 @@ const (
 	FinishCommit   = "commit"
 	FinishRollback = "rollback"
 	FinishSnapshot = "snapshot"
+	FinishFeed     = "feed"
 )
 
 // Header identifies the run that a history file records.
@@ -68,6 +69,11 @@ func (a *Attempt) Code(c *codec.Codec) {
 		codec.Slice(c, &a.Reads, codec.Struct)
 	} else {
 		a.Reads = nil
+	}
+	if a.Finish == FinishFeed {
+		a.Feed.Code(c)
+	} else {
+		a.Feed = FeedRecord{}
 	}
 	if c.IsDecoding() {
 		a.Increments, a.Request = a.Increments[:0], Request{}

@@ -40,6 +40,8 @@ type Attempt struct {
 	Request    Request
 	// Reads has the rows that a snapshot returned. Its Finish is FinishSnapshot, and its begin call lasted from StartTime to FinishTime.
 	Reads []model.Write
+	// Feed is set if Finish is FinishFeed. Such a record is no transaction.
+	Feed FeedRecord
 }
 
 // LockCall is one key of one lock call.

@@ -82,6 +82,11 @@ type Report struct {
 	KeysReadBack int64 `json:"keys_read_back"`
 	// Snapshots is the number of snapshots whose reads were checked.
 	Snapshots int64 `json:"snapshots"`
+	// ChangesChecked and CopiedRowsChecked are summed over the consumers of the change feed.
+	ChangesChecked    int64 `json:"changes_checked"`
+	CopiedRowsChecked int64 `json:"copied_rows_checked"`
+	// RestoresChecked is the number of times at which all rows of an archive were checked.
+	RestoresChecked int64 `json:"restores_checked"`
 
 	ScheduledFaults int `json:"scheduled_faults"`
 	// InferredFaults are evident from the logs and absent from the schedule.

@@ -21,6 +21,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	if r.Snapshots > 0 {
 		fmt.Fprintf(text, "snapshots checked: %d\n", r.Snapshots)
 	}
+	if r.ChangesChecked+r.CopiedRowsChecked+r.RestoresChecked > 0 {
+		fmt.Fprintf(text, "changes checked: %d, rows of copies from the feed: %d, restores: %d\n", r.ChangesChecked, r.CopiedRowsChecked, r.RestoresChecked)
+	}
 	inferred := make(map[string]int)
 	for _, f := range r.InferredFaults {
 		inferred[f.Kind]++

@@ -167,7 +167,7 @@ func (r *historyReplay) decodeBatch(ctx context.Context, batchIndex int, batch *
 		}
 		return file.WrapError(output.chunk.DecodeAttempts(func(attempt *history.Attempt) {
 			r.appendAccesses(&output.accesses, attempt, r.options.Survey.Clocks.GetHostClock(file))
-			if r.passIndex > 0 {
+			if r.passIndex > 0 || attempt.Finish == history.FinishFeed {
 				return
 			}
 			if attempt.Finish == history.FinishSnapshot {

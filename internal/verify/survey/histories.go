@@ -32,6 +32,7 @@ type historySurvey struct {
 	sampledKeys        map[uint64]bool
 	HasIncrements      bool
 	HasPipelinedCommit bool
+	HasFeedRecords     bool
 	UnorderedCommits   []UnorderedCommit
 	// SnapshotKeys holds the hashes of the keys that snapshots read.
 	SnapshotKeys             map[uint64]bool
@@ -69,11 +70,13 @@ type chunkSummary struct {
 	snapshotKeys       []uint64
 	requestResults     []RequestResult
 	maxBeginDuration   int64
+	hasFeedRecords     bool
 	clock              *clocks.AttemptSummary
 }
 
 func (c *chunkSummary) addAttempt(attempt *history.Attempt) {
 	c.clock.AddAttempt(attempt)
+	c.hasFeedRecords = c.hasFeedRecords || attempt.Finish == history.FinishFeed
 	c.requestResults = appendRequestResult(c.requestResults, attempt)
 	for _, read := range attempt.Reads {
 		c.snapshotKeys = append(c.snapshotKeys, xxhash.Sum64String(read.Key))
@@ -108,6 +111,7 @@ func (s *historySurvey) mergeSummary(summary *chunkSummary) {
 	for _, keyHash := range summary.snapshotKeys {
 		s.SnapshotKeys[keyHash] = true
 	}
+	s.HasFeedRecords = s.HasFeedRecords || summary.hasFeedRecords
 	s.MaxSnapshotBeginDuration = max(s.MaxSnapshotBeginDuration, summary.maxBeginDuration)
 	for _, keyHash := range summary.sampledKeys {
 		s.sampledKeys[keyHash] = true
