@@ -48,7 +48,7 @@ func (r *FeedRecord) Code(c *codec.Codec) {
 	codec.Int(c, &r.Consumer)
 	codec.Int(c, &r.Timestamp)
 	codec.Slice(c, &r.Changes, func(c *codec.Codec, change *Change) {
-		change.Write.Code(c)
+		codec.Struct(c, &change.Write)
 		change.Txn.Code(c)
 		codeTimeOffset(c, &change.CommitTimestamp, r.Timestamp)
 		codec.Bool(c, &change.IsIncrement)
