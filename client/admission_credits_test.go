@@ -156,7 +156,7 @@ func TestQueuedPipelinedCallIsResolvedByTheIDThatItWasSentWith(t *testing.T) {
 
 func TestBacklogFollowsItsLeaderToAnotherNode(t *testing.T) {
 	t.Parallel()
-	const backlogCount = 300
+	const backlogCount = 20
 	previous, leader := &fakeNode{initialCreditCount: 1}, &fakeNode{}
 	previous.intercept = func(*pb.Call, *pb.Reply) *pb.Reply { return nil }
 	previous.leaders, leader.leaders = []*fakeNode{leader}, []*fakeNode{leader}

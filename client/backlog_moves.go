@@ -2,16 +2,12 @@ package client
 
 import (
 	"iter"
-	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-const (
-	// A stream with minMovedBacklog queued calls is checked every backlogMoveInterval, and gives up at most maxBacklogMoves, which bounds the pause of a Pipeline.
-	minMovedBacklog, maxBacklogMoves = 256, 8192
-	backlogMoveInterval              = 500 * time.Millisecond
-)
+// maxBacklogMoves is for one stream and one checkInterval. It bounds the pause of a Pipeline.
+const maxBacklogMoves = 2048
 
 // findLeaderElsewhere returns the stream that leads the first call of a, or nil unless that is usable and on another node than current.
 func (r *routes) findLeaderElsewhere(a *attempt, current *stream) *stream {
@@ -42,13 +38,13 @@ func (r *routes) chooseFirstStream(a *attempt, key string) *stream {
 // moveBacklogs lets queued first calls follow their leaders. They would otherwise drain at the pace
 // of a slow node that has given up its shards, or of the few nodes that returned first from an outage.
 func (p *pool) moveBacklogs() {
-	if time.Since(p.backlogMoveTime) < backlogMoveInterval {
+	if !p.mayHaveMovableBacklog {
 		return
 	}
-	p.backlogMoveTime = time.Now()
+	p.mayHaveMovableBacklog = false
 	current := p.routes.Load()
 	for _, s := range current.streams {
-		s.postToAttempts(s.listMovableBacklog(current), func(a *attempt) {
+		s.postToAttempts(p.listMovableBacklog(s, current), func(a *attempt) {
 			if a.isAwaitingGrant() && !a.isCallInactive && a.resume.MustCancelOnPreviousNode() {
 				a.startMove()
 			}
@@ -56,17 +52,15 @@ func (p *pool) moveBacklogs() {
 	}
 }
 
-// listMovableBacklog yields the handles of queued calls whose leader is elsewhere. The iteration needs s.mutex.
-func (s *stream) listMovableBacklog(current *routes) iter.Seq[uint64] {
+// listMovableBacklog yields the handles of the queued calls of s whose leader is elsewhere. The iteration needs s.mutex.
+func (p *pool) listMovableBacklog(s *stream, current *routes) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		if s.credits.CountQueuedCalls() < minMovedBacklog {
-			return
-		}
 		moveCount := 0
 		for handle := range s.credits.ListQueuedHandles() {
 			if current.findLeaderElsewhere(s.handles.findSlot(handle).attempt, s) == nil {
 				continue
 			}
+			p.mayHaveMovableBacklog = true
 			if moveCount++; moveCount > maxBacklogMoves || !yield(handle) {
 				return
 			}

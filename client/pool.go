@@ -37,16 +37,17 @@ type pool struct {
 	currentTLS atomic.Pointer[tls.Config]
 
 	// The pool's goroutine owns the remaining fields.
-	addresses       []string // sorted
-	connections     []*connection
-	idleAddresses   []idleAddress // in the order in which they became idle, after those that are due at once
-	backoff         redialBackoff
-	lastFailure     string
-	demand          demandTracker
-	evacuator       evacuator
-	backlogMoveTime time.Time
-	lastOpenTime    time.Time   // when a connection had open transactions at two successive checks
-	connectionTLS   *tls.Config // of the connections that are not superseded
+	addresses     []string // sorted
+	connections   []*connection
+	idleAddresses []idleAddress // in the order in which they became idle, after those that are due at once
+	backoff       redialBackoff
+	lastFailure   string
+	demand        demandTracker
+	evacuator     evacuator
+	// mayHaveMovableBacklog is set from a change of the leaders until no queued call waits on another node than its leader.
+	mayHaveMovableBacklog bool
+	lastOpenTime          time.Time   // when a connection had open transactions at two successive checks
+	connectionTLS         *tls.Config // of the connections that are not superseded
 }
 
 func newPool(ctx context.Context, options *Options, goroutines *sync.WaitGroup) *pool {
@@ -144,6 +145,7 @@ func (p *pool) publishRoutes(mayHaveNewLeaders bool) {
 	previous, next := p.routes.Load(), p.buildRoutes()
 	if mayHaveNewLeaders || !slices.Equal(next.streams, previous.streams) {
 		p.indexRoutes(next)
+		p.mayHaveMovableBacklog = true
 	} else {
 		next.leaders, next.nodeCount = previous.leaders, previous.nodeCount
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,22 +15,38 @@ import (
 // its transactions elsewhere, which multiplies the load. A loop that is stalled for longer than Loop.IsLate allows stays silent.
 const maxPingDelay = 100 * time.Millisecond
 
-// servingShardCache lets the pings of thousands of clients share one scan of a loop's replicas. That loop owns it.
+// servingShardCache lets the pings and replies of thousands of clients share one scan of a loop's replicas. That loop owns it.
 type servingShardCache struct {
-	// shards is replaced and never changed, because placements keep it.
-	shards []uint32
-	expiry time.Time
+	// shards is replaced and never changed, because placements keep it. version counts those replacements.
+	shards  []uint32
+	version uint64
+	expiry  time.Duration
 }
 
-func (c *servingShardCache) listShards(loop Loop) []uint32 {
+func (c *servingShardCache) refresh(loop Loop) {
 	const retention = 10 * time.Millisecond
-	if now := time.Now(); now.After(c.expiry) {
-		c.shards, c.expiry = nil, now.Add(retention)
-		for _, shard := range loop.GetServingShards() {
-			c.shards = append(c.shards, uint32(shard))
-		}
+	now := loop.Coordinator().Context.Now()
+	if now < c.expiry {
+		return
 	}
-	return c.shards
+	var shards []uint32
+	for _, shard := range loop.GetServingShards() {
+		shards = append(shards, uint32(shard))
+	}
+	if c.expiry = now + retention; c.version == 0 || !slices.Equal(shards, c.shards) {
+		c.shards, c.version = shards, c.version+1
+	}
+}
+
+// announceNewLeaders adds a placement to a reply, so that a client stops using a node as soon as its leaders have left.
+// That costs no further write, and nothing for an idle stream or for one that has never had a placement.
+func (s *session) announceNewLeaders() {
+	if s.placementVersion == 0 {
+		return
+	}
+	if s.loopState.servingShards.refresh(s.loop); s.placementVersion != s.loopState.servingShards.version {
+		s.sendPlacement()
+	}
 }
 
 // postPing answers a ping in its turn, and also at maxPingDelay if that is earlier.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc"
 
@@ -37,6 +36,8 @@ type session struct {
 	transactions  *coordinator.Session // nil once closed
 	pendingCount  int                  // calls without a reply yet
 	isInputClosed bool
+	// placementVersion is the servingShardCache.version of the last placement, or 0.
+	placementVersion uint64
 }
 
 func openSession(stream grpc.ServerStream, service *storeService, loopIndex int) *session {
@@ -119,7 +120,7 @@ func (s *session) scheduleResume() {
 
 // answerPing and the methods below run on the loop.
 func (s *session) answerPing() {
-	s.loopState.servingShards.expiry = time.Time{} // An unasked placement may announce a change.
+	s.loopState.servingShards.expiry = 0 // An unasked placement may announce a change.
 	s.sendPlacement()
 }
 
@@ -135,7 +136,9 @@ func (s *session) sendPlacement() {
 		InitialCreditCount: coordinator.InitialCreditCount,
 	}
 	placement.Avoided = s.loop.IsAvoided()
-	placement.ServingShards = s.loopState.servingShards.listShards(s.loop)
+	cache := &s.loopState.servingShards
+	cache.refresh(s.loop)
+	placement.ServingShards, s.placementVersion = cache.shards, cache.version
 	s.outbox.addPlacement(placement)
 	s.scheduleFlush()
 }
@@ -146,6 +149,7 @@ func (s *session) queueReply(reply *pb.Reply) {
 	}
 	s.pendingCount--
 	s.outbox.addReply(reply)
+	s.announceNewLeaders()
 	s.scheduleFlush()
 }
 
