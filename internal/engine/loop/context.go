@@ -4,6 +4,7 @@
 package loop
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -73,7 +74,7 @@ type Context struct {
 	timers timers.Queue
 
 	codec  codec.Codec
-	frames [][]byte // indexed by node*wire.LaneCount + lane
+	frames [][]byte // indexed by findFrame
 	// dirtyFrames and urgentFrames index frames. They may repeat an index, or name a drained frame.
 	dirtyFrames, urgentFrames []int
 	releaseTimer              *timers.Timer
@@ -136,7 +137,7 @@ func (c *Context) SendOnLane(node model.NodeID, lane wire.Lane, route wire.Route
 	if node == 0 || node > model.MaxNodeID {
 		return 0
 	}
-	index := int(node)*int(wire.LaneCount) + int(lane)
+	index := c.findFrame(node, lane, route)
 	if index >= len(c.frames) {
 		c.frames = append(c.frames, make([][]byte, index+1-len(c.frames))...)
 	}
@@ -147,7 +148,7 @@ func (c *Context) SendOnLane(node model.NodeID, lane wire.Lane, route wire.Route
 	}
 	c.frames[index] = wire.AppendEnvelope(frame, &c.codec, route, uint8(c.LoopIndex), message)
 	sent := wire.Envelope{Kind: message.Kind(), Payload: c.frames[index][len(frame)+wire.EnvelopeHeaderBytes:]}
-	if sent.IsUrgent() {
+	if sent.IsUrgent() || index == ownFrameIndex && len(frame) == wire.FrameHeaderBytes {
 		c.urgentFrames = append(c.urgentFrames, index)
 	}
 	sizeBytes := len(c.frames[index]) - len(frame)
@@ -158,6 +159,18 @@ func (c *Context) SendOnLane(node model.NodeID, lane wire.Lane, route wire.Route
 		}
 	}
 	return sizeBytes
+}
+
+// ownFrameIndex is that of wire.LaneMain to node 0, which does not exist. Its frame has the messages of a loop to itself, and is always urgent.
+// A call to a shard on the coordinator's loop thus ends in the round in which it began, and wakes no other loop.
+const ownFrameIndex = int(wire.LaneMain)
+
+// findFrame puts a message for all loops of this node into the own frame, so that it keeps its order with the others there.
+func (c *Context) findFrame(node model.NodeID, lane wire.Lane, route wire.Route) (index int) {
+	if node == c.Node && lane == wire.LaneMain && (route == wire.RouteAllLoops || c.FindLoop(route) == c.LoopIndex) {
+		return ownFrameIndex
+	}
+	return int(node)*int(wire.LaneCount) + int(lane)
 }
 
 // SendToCoordinator sends message to the event loop that runs coordinator.
@@ -183,7 +196,7 @@ func (c *Context) DrainFrames(send FrameSender) {
 }
 
 // DrainUrgentFrames is DrainFrames for only the frames with an urgent message. They also
-// contain the earlier messages to the same node, so no message overtakes another.
+// contain the earlier messages to the same loop, so no message overtakes another.
 func (c *Context) DrainUrgentFrames(send FrameSender) {
 	c.sendFrames(c.urgentFrames, send)
 	c.urgentFrames = c.urgentFrames[:0]
@@ -197,7 +210,7 @@ func (c *Context) sendFrames(indexes []int, send FrameSender) {
 		}
 		lane := wire.Lane(index % int(wire.LaneCount))
 		wire.SetFrameHeader(frame, c.timestamp, lane)
-		send(model.NodeID(index/int(wire.LaneCount)), lane, frame)
+		send(cmp.Or(model.NodeID(index/int(wire.LaneCount)), c.Node), lane, frame)
 		if c.frames[index] = frame[:0]; cap(frame) > maxRetainedFrameBytes && !c.releaseTimer.IsPending() {
 			c.releaseTimer = c.Schedule(largeFrameLifetime, c.releaseLargeFrames)
 		}

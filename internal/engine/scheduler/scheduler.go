@@ -2,7 +2,7 @@
 //
 // Each Class of work has a queue and a weight, and gets its weighted share of the loop's measured time. An iteration
 // has one or more rounds. A round runs input in slices, sends the urgent frames after each, and ends with new
-// transactions, the timers, one flush and all other frames. A Driver supplies the clocks and the network:
+// transactions, the timers, a flush, its messages to the loop itself, and all other frames. A Driver supplies the clocks and the network:
 //
 //	for {
 //		scheduler.RunIteration()
@@ -26,6 +26,8 @@ const (
 	maxCatchUpTime = 20 * time.Millisecond
 	// backgroundTime is what a round spends on backgroundClasses if no other class has work, unless they are late. Their Raft entries share its flush.
 	backgroundTime = maxInputTime / 2
+	// maxOwnMessagesTime bounds runOwnMessages.
+	maxOwnMessagesTime = maxInputTime / 2
 	// Until maxExtraRoundsTime, another round follows one that sent a message to its own loop. A pipelined
 	// hot row passes on once per round, and its commits would otherwise share too few writes.
 	maxExtraRoundsTime = 400 * time.Microsecond
@@ -214,10 +216,24 @@ func (s *Scheduler) finishRound() {
 		s.timersHeldUntil = 0
 		s.context.RunTimers()
 	}
-	s.flushMachine()
+	if s.flushMachine(); s.runOwnMessages() {
+		s.flushMachine()
+	}
 	s.context.DrainFrames(func(node model.NodeID, lane wire.Lane, frame []byte) { s.driver.SendFrame(node, lane, frame, false) })
 	s.now = s.driver.ReadClock()
 	s.lastOutputTime = s.now - start
+}
+
+// runOwnMessages delivers what a flush has sent to its own loop, and reports whether there was any. Those are mostly replies to commits
+// and grants from queues. In an iteration of their own, they would cost another write to each socket and smaller Raft entries.
+func (s *Scheduler) runOwnMessages() (hasRun bool) {
+	s.collectInput(true)
+	for deadline := s.now + maxOwnMessagesTime; s.now < deadline && !s.backlog.queues[ClassLocal].isEmpty(); hasRun = true {
+		s.backlog.runSlice(ClassLocal)
+		s.sendUrgentOutput()
+		s.collectInput(true)
+	}
+	return hasRun
 }
 
 func (s *Scheduler) sendUrgentFrame(node model.NodeID, lane wire.Lane, frame []byte) {
