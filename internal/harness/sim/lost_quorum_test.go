@@ -18,7 +18,8 @@ var recoverySeedCount = flag.Uint64("recovery-seeds", 24, "number of seeds of Te
 // recoverFromNode3 loses the other replicas of shard 0, and accepts the loss. It returns a function that starts them again.
 func (s *script) recoverFromNode3(reconnectNode3 func()) (plan *recoveryplan.Plan, restart func()) {
 	restartFirst, restartSecond := s.startFault((*faultInjector).crashNode, 1), s.startFault((*faultInjector).crashNode, 2)
-	s.runFor(time.Second) // Node 3 gets none of their last frames.
+	s.runFor(time.Second)
+	s.network.partitionPastDropTimeout(s.nodes[:2], s.nodes[2:3])() // A crash keeps a random prefix of their frames to node 3.
 	reconnectNode3()
 	s.runFor(time.Second)
 	table := s.locks.tables[0]
