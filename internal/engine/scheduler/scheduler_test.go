@@ -248,6 +248,25 @@ func TestMessagesToSelfKeepTheirOrderAndStarveNoOtherInput(t *testing.T) {
 	require.True(t, h.HasWork())
 }
 
+func TestExchangeWithinALoopEndsInTheRoundOfItsCallOrFlush(t *testing.T) {
+	h := newHarness()
+	h.inbox.AddCallback(ClassCall, func() {
+		h.clock += maxExtraRoundsTime
+		h.sendMessage(localNode, "request")
+	}, h.clock)
+	h.onDeliver = func(text string) {
+		if text == "request" {
+			require.Zero(t, h.flushCount)
+			h.sendMessage(localNode, "reply")
+			h.context.Schedule(1, func() { h.sendMessage(localNode, "output") })
+			h.clock += maxTimeAge
+		}
+	}
+	h.RunIteration()
+	require.Equal(t, []string{"request", "reply", "output"}, h.events)
+	require.False(t, h.HasWork() || !h.inbox.IsEmpty())
+}
+
 func TestBacklogOfMessagesFillsTheInbox(t *testing.T) {
 	h, large := newHarness(), strings.Repeat("x", MaxQueuedBytes)
 	for range 2 {
