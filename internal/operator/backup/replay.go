@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,8 +23,8 @@ const (
 	defaultSorterBytes = 32 << 20
 	// filterWordCount gives a partition 8 MiB, and the filter 4% false positives at 10 million changed keys.
 	filterWordCount = 1 << 20
-	// maxQueuedFrames lets the other partitions continue while one writes a run.
-	maxQueuedFrames = 16
+	// maxQueuedBatches lets the other partitions continue while one writes a run.
+	maxQueuedBatches = 16
 )
 
 // Source selects the rows of a backup, or those of an archive at one time.
@@ -59,14 +57,10 @@ type replayPartition struct {
 	// changedKeys is a Bloom filter with one hash function. It is nil without changes.
 	changedKeys []uint64
 	changes     sorter
-
-	// mutex guards the other fields while row files are read.
-	mutex    sync.Mutex
-	baseRows sorter
-	baseRow  update
+	baseRows    sorter
 	// sortedTotals counts the rows in baseRows.
 	sortedTotals rowCounter
-	// merged is set by finishSorting.
+	// merged combines baseRows and changes.
 	merged sortedRun
 }
 
@@ -131,17 +125,24 @@ func (r *replay) sortChanges(ctx context.Context) error {
 	}
 	r.progress.reportLine("replaying the archive until %s; it covers %v", formatTime(*r.source.Until), r.manifest.Archive.TimeRange)
 	r.progress.startStep("reading changes")
+	return distributeBatches(ctx, r, r.readChanges, r.sortPartitionChanges)
+}
+
+// distributeBatches runs consume for each partition in a goroutine of its own, and gives each all batches of produce, which may send concurrently.
+func distributeBatches[Batch any](
+	ctx context.Context, r *replay, produce func(context.Context, func(Batch)) error, consume func(context.Context, *replayPartition, <-chan Batch) error,
+) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	var queues [replayPartitionCount]chan changelog.ChangeList
+	var queues [replayPartitionCount]chan Batch
 	for index := range queues {
-		queues[index] = make(chan changelog.ChangeList, maxQueuedFrames)
-		tasks.Go(func() error { return r.sortPartitionChanges(ctx, &r.partitions[index], queues[index]) })
+		queues[index] = make(chan Batch, maxQueuedBatches)
+		tasks.Go(func() error { return consume(ctx, &r.partitions[index], queues[index]) })
 	}
 	tasks.Go(func() error {
-		err := r.readChanges(ctx, func(changes changelog.ChangeList) {
+		err := produce(ctx, func(batch Batch) {
 			for _, queue := range queues {
 				select {
-				case queue <- changes:
+				case queue <- batch:
 				case <-ctx.Done():
 				}
 			}
@@ -149,7 +150,7 @@ func (r *replay) sortChanges(ctx context.Context) error {
 		for _, queue := range queues {
 			close(queue)
 		}
-		return err
+		return cmp.Or(err, context.Cause(ctx))
 	})
 	return tasks.Wait()
 }
@@ -177,7 +178,7 @@ func (r *replay) readChanges(ctx context.Context, visit func(changelog.ChangeLis
 	case errors.As(err, new(changelog.DamageError)) && !intact.Latest.Before(intact.Earliest):
 		return fmt.Errorf("%w; the part before that covers %v: to use it, give such a time as --until, with --ignore-later-damage", err, intact)
 	}
-	return cmp.Or(err, context.Cause(ctx))
+	return err
 }
 
 // sortPartitionChanges tests the time of each change, because commit timestamps do not ascend in the log.
@@ -208,27 +209,37 @@ func (r *replay) sortPartitionChanges(ctx context.Context, partition *replayPart
 
 // sortBaseRows checks the row files with fileIndexes, and sorts their rows for which needsSorting is true.
 func (r *replay) sortBaseRows(ctx context.Context, fileIndexes []model.ShardID, needsSorting func(key []byte) bool) error {
-	err := runForEachFile(ctx, len(fileIndexes), func(ctx context.Context, index int) error {
-		return r.files.readFile(ctx, int(fileIndexes[index]), func(key, value []byte) error {
-			if err := model.CheckRestoredRow(key, value); err != nil || !needsSorting(key) {
+	return distributeBatches(ctx, r, func(ctx context.Context, send func(model.RowList)) error {
+		return runForEachFile(ctx, len(fileIndexes), func(ctx context.Context, index int) error {
+			batcher := rowBatcher{send: send}
+			defer batcher.flush()
+			return r.files.readFile(ctx, int(fileIndexes[index]), func(key, value []byte) error {
+				if needsSorting(key) {
+					batcher.addRow(key, value)
+				}
+				return model.CheckRestoredRow(key, value)
+			})
+		})
+	}, r.sortPartitionRows)
+}
+
+func (r *replay) sortPartitionRows(ctx context.Context, partition *replayPartition, queue <-chan model.RowList) error {
+	changeRuns := partition.changes.finishRuns()
+	var put update
+	for rows := range queue {
+		for key, value := range rows.ListRows {
+			if owner, _, _ := r.locateKey(key); owner != partition {
+				continue
+			}
+			partition.sortedTotals.countRow(key, value)
+			put = put.setPut(value)
+			if err := partition.baseRows.addUpdate(ctx, key, put); err != nil {
 				return err
 			}
-			partition, _, _ := r.locateKey(key)
-			partition.mutex.Lock()
-			defer partition.mutex.Unlock()
-			partition.sortedTotals.countRow(key, value)
-			partition.baseRow = partition.baseRow.setPut(value)
-			return partition.baseRows.addUpdate(ctx, key, partition.baseRow)
-		})
-	})
-	if err != nil {
-		return err
+		}
 	}
-	return runForEachFile(ctx, len(r.partitions), func(_ context.Context, index int) error {
-		partition := &r.partitions[index]
-		partition.merged = mergeRuns(slices.Concat(partition.baseRows.finishRuns(), partition.changes.finishRuns()))
-		return nil
-	})
+	partition.merged = mergeRuns(append(partition.baseRows.finishRuns(), changeRuns...))
+	return nil
 }
 
 // readRun passes visit the rows that the updates of run leave.
@@ -298,7 +309,7 @@ func (r *replay) sortRows(ctx context.Context, prefix string) (sortedRun, error)
 	err := r.sortBaseRows(ctx, model.ListPrefixShards(prefix, len(r.files.expected)), r.includesKey)
 	var runs []sortedRun
 	for index := range r.partitions {
-		runs = append(runs, r.partitions[index].merged)
+		runs = append(runs, prefetchRun(r.partitions[index].merged))
 	}
 	return mergeRuns(runs), err
 }

@@ -11,6 +11,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+
+	"github.com/edgechase/edgechase/internal/base/model"
 )
 
 const (
@@ -203,6 +205,55 @@ func mergeRuns(runs []sortedRun) sortedRun {
 			}
 			if err = cmp.Or(readErr, err); err == nil {
 				err = visit(key, combined)
+			}
+		}
+		return cmp.Or(err, readErr)
+	}
+}
+
+// rowBatcher collects rows in lists that send may keep.
+type rowBatcher struct {
+	send func(model.RowList)
+	rows model.RowList
+}
+
+func (b *rowBatcher) addRow(key, value []byte) {
+	if b.rows == nil {
+		b.rows = make(model.RowList, 0, batchBytes+batchBytes/8)
+	}
+	if b.rows = b.rows.AppendRow(key, value); len(b.rows) >= batchBytes {
+		b.flush()
+	}
+}
+
+func (b *rowBatcher) flush() {
+	b.send(b.rows)
+	b.rows = nil
+}
+
+// prefetchRun returns a run that reads run in another goroutine.
+func prefetchRun(run sortedRun) sortedRun {
+	return func(ctx context.Context, visit rowVisitor) (err error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		queue := make(chan model.RowList, maxQueuedBatches)
+		var readErr error
+		go func() {
+			defer close(queue)
+			batcher := rowBatcher{send: func(rows model.RowList) { queue <- rows }}
+			defer batcher.flush()
+			readErr = run(ctx, func(key, update []byte) error {
+				batcher.addRow(key, update)
+				return ctx.Err()
+			})
+		}()
+		for rows := range queue {
+			for key, update := range rows.ListRows {
+				if err != nil {
+					cancel()
+					break
+				}
+				err = visit(key, update)
 			}
 		}
 		return cmp.Or(err, readErr)
