@@ -48,7 +48,7 @@ On six processes under the `ledger` load, the command took 3.3 s after two kills
 
 ## Costs and limits
 
-- A replica that has missed its true removal is deleted again when any former member reports that, as before the unconfirmed removals. If all current members are lost too, the shard starts empty instead of from that old copy.
+- A copy that a later generation excludes stays on disk, stopped, until one of that generation's members shows entries. At first it was deleted on the word of any node that knew the generation, although it could be the last (`TestLastCopyOfASupersededGenerationIsKeptForARecovery`).
 - The primary keeps no participants with a commit's record. If a resumed call has committed without a shard that an earlier owner had prepared, and that shard loses its abort, the prepare commits.
 - A participant keeps no record of commits. If a primary loses a decision, its own writes are lost with it, and the remaining prepares abort.
 - A run with an accepted loss that shares no node with a later run is invisible to it.

@@ -23,6 +23,8 @@ type durableState struct {
 	newestMembership membership
 	// unconfirmedRemoval is not stored. A restart thus equals the loss of the message that had it.
 	unconfirmedRemoval membership
+	// laterGenerationMembers are the members of a later generation that excludes this node, until it is adopted. They are not stored.
+	laterGenerationMembers []model.NodeID
 	// truncated is the last entry that the log may have dropped. A checkpoint at or after it has been
 	// durable, so rows with an older one have lost data that this log cannot replay.
 	truncated position

@@ -65,13 +65,18 @@ func (s *slot) adoptGeneration(claim *historyClaim, committed *membership) (isAd
 		return false
 	}
 	fate := s.decideFate(claim)
-	if fate == generation.FateSeal || fate == generation.FateReplace && !claim.HasEntries {
+	isObsolete := fate == generation.FateReplace || !committed.hasMember(s.env.self)
+	// Until a peer shows entries, all members of next may be lost, and this copy may be the last.
+	if fate == generation.FateSeal || isObsolete && s.hasCopy() && !claim.HasEntries {
+		if !committed.hasMember(s.env.self) {
+			s.state.laterGenerationMembers = committed.listMembers()
+		}
 		s.sealReplica(minSeal)
 		return false
 	}
 	switch {
 	case r == nil:
-	case fate == generation.FateReplace || !committed.hasMember(s.env.self):
+	case isObsolete:
 		s.env.context.Logger.Warn("deleting a replica of a superseded generation", "shard", s.shard, "generation", next.Number)
 		s.destroyReplica()
 		s.state.fingerprints = nil
@@ -86,9 +91,13 @@ func (s *slot) adoptGeneration(claim *historyClaim, committed *membership) (isAd
 	return true
 }
 
+func (s *slot) hasCopy() bool {
+	return s.replica != nil && (!s.replica.log.isEmpty() || s.replica.log.hasUnusableEntries)
+}
+
 func (s *slot) decideFate(claim *historyClaim) generation.Fate {
 	r, state := s.replica, &s.state
-	if r == nil || r.log.isEmpty() && !r.log.hasUnusableEntries {
+	if !s.hasCopy() {
 		return generation.FateKeep
 	}
 	fate := claim.Generation.DecideFate(&generation.Copy{
@@ -103,7 +112,7 @@ func (s *slot) decideFate(claim *historyClaim) generation.Fate {
 
 // setGeneration revokes all cookies, so that Raft messages and snapshots pass only between replicas of one generation.
 func (s *slot) setGeneration(next *generation.Generation) {
-	s.state.unconfirmedRemoval = membership{}
+	s.state.unconfirmedRemoval, s.state.laterGenerationMembers = membership{}, nil
 	if s.state.generation = *next; next.IsRecovered() && s.state.seal <= next.Number {
 		s.state.clearSeal()
 	}

@@ -55,3 +55,35 @@ func TestFormerMemberDeletesItsCopyOnceAMemberConfirmsTheRemoval(t *testing.T) {
 	c.waitUntil(time.Second, func() bool { return c.getNode(1).host.findReplica(0) == nil })
 	c.requireReturn()
 }
+
+// missRecovery lets node 1 learn of a later generation from node 3, which has no replica any more.
+func missRecovery(t *testing.T) *testCluster {
+	c := newClusterWithAddedNodes(t)
+	c.crashNodes(1)
+	c.runFor(time.Second)
+	c.crashNodes(2)
+	c.runFor(time.Second)
+	c.recoverShards(recoveryplan.LossPossible)
+	c.moveAllShards(4, 5, 6)
+	c.runFor(time.Second)
+	c.crashNodes(4, 5, 6)
+	c.restartAfter(keepDisk, 1)
+	c.runFor(3 * time.Second)
+	require.False(t, c.areAllShardsServing())
+	require.NotNil(t, c.getNode(1).host.findReplica(0))
+	require.False(t, c.getNode(1).getFirstReplica().log.isEmpty())
+	return c
+}
+
+func TestLastCopyOfASupersededGenerationIsKeptForARecovery(t *testing.T) {
+	c := missRecovery(t)
+	require.EqualValues(t, 1, c.recoverShards(recoveryplan.LossCertain).Source)
+	c.requireReturn()
+}
+
+func TestCopyOfASupersededGenerationIsDeletedOnceItsMembersReturn(t *testing.T) {
+	c := missRecovery(t)
+	c.restartAfter(keepDisk, 4, 5, 6)
+	c.waitUntil(3*time.Second, func() bool { return c.getNode(1).host.findReplica(0) == nil })
+	c.requireReturn()
+}

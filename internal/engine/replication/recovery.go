@@ -111,6 +111,7 @@ func (r *recovery) runTick() {
 	if removal := r.log.state.findUnconfirmedRemoval(); removal != nil {
 		r.witnesses.queryNodes(removal.listMembers())
 	}
+	r.witnesses.queryNodes(r.log.state.laterGenerationMembers)
 	r.witnesses.queryAll()
 	r.witnesses.searchForGroup()
 	r.evaluateReports()
