@@ -12,6 +12,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/balancer"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
 	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/engine/feed"
 	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
@@ -58,6 +59,7 @@ type Engine struct {
 	shards      *shard.Set
 	replication *replication.Host
 	snapshots   *snapshot.Driver
+	changes     *feed.Driver
 	unary       *unary.Runner
 	clockSync   *clockSync
 	health      *health.Agent
@@ -78,9 +80,11 @@ func New(options Options) (*Engine, error) {
 		e.coordinator.HandleRouteReady(id)
 		e.shards.HandleRouteReady(id)
 		e.snapshots.HandleRouteReady(id)
+		e.changes.HandleRouteReady(id)
 	})
 	e.links = credit.NewLinks(context, cluster.Timers.Coordinator)
 	e.snapshots = snapshot.NewDriver(context, cluster, e.router, e.links)
+	e.changes = feed.NewDriver(context, cluster, e.router)
 	e.coordinator = coordinator.New(coordinator.Options{
 		Context: context, Cluster: cluster, Router: e.router, Links: e.links,
 	})
@@ -183,6 +187,8 @@ func (e *Engine) dispatchMessage(from model.NodeID, envelope wire.Envelope) erro
 		})
 	case kind == wire.KindCallReply:
 		return wire.Handle(&e.codec, envelope.Payload, new(wire.CallReply), e.snapshots.HandleReply)
+	case kind == wire.KindFeedPage:
+		return wire.Handle(&e.codec, envelope.Payload, new(wire.FeedPage), e.changes.HandlePage)
 	case kind == wire.KindCreditMarker || kind == wire.KindFragment:
 		return e.links.Deliver(from, envelope, e.dispatchMessage)
 	case kind == wire.KindLateLoopNotice:
@@ -226,6 +232,7 @@ func (e *Engine) Flush() {
 		e.replication.Flush()
 	}
 	e.snapshots.Flush()
+	e.changes.Flush()
 	e.links.Flush()
 	e.shards.FlushEvents()
 }
@@ -238,6 +245,9 @@ func (e *Engine) Coordinator() *coordinator.Coordinator { return e.coordinator }
 
 // Snapshots returns the loop's driver of snapshots and restores.
 func (e *Engine) Snapshots() *snapshot.Driver { return e.snapshots }
+
+// Changes returns the loop's driver of streams of changes.
+func (e *Engine) Changes() *feed.Driver { return e.changes }
 
 // UnaryCalls returns the loop's runner of StoreService.RunSteps.
 func (e *Engine) UnaryCalls() *unary.Runner { return e.unary }

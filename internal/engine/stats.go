@@ -6,6 +6,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
+	"github.com/edgechase/edgechase/internal/engine/feed"
 	"github.com/edgechase/edgechase/internal/engine/health"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/shard"
@@ -19,10 +20,12 @@ type Stats struct {
 	MaxAges         coordinator.MaxAges `json:"max_ages"`
 	Health          health.Status       `json:"health"`
 	// DetectorMessages counts probes, repair and resolution, also within one node or shard.
-	DetectorMessages uint64 `json:"detector_messages"`
-	DetectorBytes    uint64 `json:"detector_bytes"`
-	Probes           uint64 `json:"probes"`
-	OpenTransactions uint64 `json:"open_transactions"`
+	DetectorMessages uint64           `json:"detector_messages"`
+	DetectorBytes    uint64           `json:"detector_bytes"`
+	Probes           uint64           `json:"probes"`
+	OpenTransactions uint64           `json:"open_transactions"`
+	ChangeStreams    uint64           `json:"change_streams"`
+	Feed             feed.SourceStats `json:"feed"`
 	// Outcomes counts ended transactions by model.Outcome.
 	Outcomes [model.OutcomeCount]uint64 `json:"outcomes"`
 }
@@ -40,6 +43,8 @@ func (e *Engine) GetStats() Stats {
 		DetectorBytes:    shards.Detection.Bytes + transactions.Detection.Bytes,
 		Probes:           shards.Detection.Probes + transactions.Detection.Probes,
 		OpenTransactions: uint64(e.coordinator.GetOpenCount()),
+		ChangeStreams:    uint64(e.changes.GetStreamCount()),
+		Feed:             e.shards.GetFeedStats(),
 		Outcomes:         transactions.Outcomes,
 	}
 }
@@ -58,6 +63,8 @@ func (s *Stats) Add(other *Stats) {
 	s.DetectorBytes += other.DetectorBytes
 	s.Probes += other.Probes
 	s.OpenTransactions += other.OpenTransactions
+	s.ChangeStreams += other.ChangeStreams
+	s.Feed.Add(other.Feed)
 	for outcome, count := range other.Outcomes {
 		s.Outcomes[outcome] += count
 	}

@@ -51,6 +51,12 @@ type RetainedExtent struct {
 	SizeBytes int64
 }
 
+// ComputeRetainedShare returns the most that a log of sizeBytes may keep, if logCount logs have usedBytes and may have totalBytes.
+// Each has at least an equal share, and the larger ones also use what the others leave.
+func ComputeRetainedShare(sizeBytes, logCount, usedBytes, totalBytes int64) int64 {
+	return max(totalBytes/max(logCount, 1), sizeBytes+totalBytes-usedBytes)
+}
+
 // RetainedLog holds committed entries of one shard that have left the Log. Nothing depends on it for durability,
 // so no error is fatal. A failed append empties the log.
 type RetainedLog interface {
@@ -58,6 +64,8 @@ type RetainedLog interface {
 	// FindBaseIndex returns an index after which the stored entries take at most maxBytes, and no
 	// more than the disk can spare. It is BaseIndex if all of them do, and at most that of Last.
 	FindBaseIndex(maxBytes int64) uint64
+	// ComputeShare returns ComputeRetainedShare for this log among those of its node.
+	ComputeShare(totalBytes int64) int64
 	// Append adds entries, which must not be empty and must not change until done. They replace the whole log unless they
 	// continue it in the same history. Only Read and the getters may be called until done.
 	Append(history uint64, entries LogRange, done func(error))

@@ -41,6 +41,8 @@ const (
 	UnreadReplies
 	// SnapshotReads bounds each stage of snapshot reads: pages in flight, results being built, and unsent responses.
 	SnapshotReads
+	// ChangeStreams bounds the streams of changes, each of which has a fixed share.
+	ChangeStreams
 	// LogRecovery bounds the Raft log's segments that are decoded ahead of their replay.
 	LogRecovery
 	budgetCount
@@ -61,6 +63,7 @@ var rules = [budgetCount]rule{
 	Requests:      {16, 64 << 20, 256 << 20},
 	UnreadReplies: {4, 64 << 20, 512 << 20},
 	SnapshotReads: {32, 32 << 20, 128 << 20},
+	ChangeStreams: {8, 64 << 20, math.MaxInt32},
 	LogRecovery:   {4, 64 << 20, 512 << 20},
 }
 

@@ -181,6 +181,9 @@ func (c *checkpointer) listHolds() []retention.Hold {
 	if replay := c.applier.replay; replay != nil {
 		holds = append(holds, retention.Hold{Index: replay.applied.Index, MaxBytes: retention.Unlimited})
 	}
+	if totalBytes := c.applier.machine.GetRetainedLogBytes(); totalBytes > 0 {
+		holds = append(holds, c.log.retained.MakeRollingHold(totalBytes))
+	}
 	c.env.holdBuffer = holds
 	return holds
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/credit"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/recoveryplan"
+	"github.com/edgechase/edgechase/internal/engine/replication/retention"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
@@ -50,6 +51,9 @@ type StateMachine interface {
 	EncodeGenerationStart(order *recoveryplan.Order) []byte
 	// DescribeState returns the state as it would be after the entries unapplied. It changes nothing.
 	DescribeState(unapplied [][]byte) recoveryplan.ShardState
+	// GetRetainedLogBytes returns 0 unless the newest applied entries are to be retained for Group.NewAppliedReader.
+	// Then it returns the disk space that all retained logs of the node may take for that.
+	GetRetainedLogBytes() int64
 	// Close reports that this node no longer hosts the replica.
 	Close()
 }
@@ -90,6 +94,9 @@ type Group interface {
 	HasSlowFollower() bool
 	// MustLeaveNode reports whether this node drains, or its replica is damaged or no longer desired.
 	MustLeaveNode() bool
+	// NewAppliedReader returns a reader of the applied entries, which has none while the replica lacks its rows.
+	// It is valid until RestoreState or Close.
+	NewAppliedReader(onRead func()) *retention.AppliedReader
 	// TransferLeadership starts a Raft leadership transfer, which may fail silently.
 	TransferLeadership(target model.NodeID)
 }

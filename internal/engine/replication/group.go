@@ -5,6 +5,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/engine/replication/retention"
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
@@ -76,6 +77,15 @@ func (g group) HasSlowFollower() bool {
 func (g group) MustLeaveNode() bool {
 	leader := g.driver.leadership
 	return leader != nil && leader.handovers.mustLeaveNode()
+}
+
+func (g group) NewAppliedReader(onRead func()) *retention.AppliedReader {
+	return g.driver.log.retained.NewAppliedReader(func() uint64 {
+		if !g.driver.applier.hasRows {
+			return 0
+		}
+		return g.driver.log.applied.Index
+	}, onRead)
 }
 
 func (g group) TransferLeadership(target model.NodeID) {

@@ -48,6 +48,8 @@ func (m *testMachine) EncodeGenerationStart(order *recoveryplan.Order) []byte {
 	return codec.Marshal(&testProposal{order.Generation.FirstTerm, 1})
 }
 
+func (*testMachine) GetRetainedLogBytes() int64 { return 0 }
+
 func (*testMachine) DescribeState([][]byte) recoveryplan.ShardState { return recoveryplan.ShardState{} }
 
 func (n *testNode) handleRecovery(request *recoveryplan.Request) *recoveryplan.NodeReport {

@@ -69,6 +69,7 @@ func (r *replica) Apply(index uint64, data []byte) {
 		author.votes.runWaiters()
 		author.replier.resumeDurableReads()
 	}
+	r.feedSource.HandleApply()
 	if len(r.state.recentCommits) >= maxRecentCommits {
 		r.storeRecentCommits()
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/base/timers"
+	"github.com/edgechase/edgechase/internal/engine/feed"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
@@ -29,6 +30,7 @@ type replica struct {
 	rows           storage.Rows
 	state          replicatedState
 	views          snapshotViews
+	feedSource     *feed.Source // nil before the first read of changes
 	appliedIndex   uint64
 	lastExpiryPass time.Duration
 	isDirty        bool
@@ -76,6 +78,7 @@ func (r *replica) StopLeading() {
 func (r *replica) Close() {
 	r.StopLeading()
 	r.views.closeAll()
+	r.feedSource.Close()
 	r.set.replicas[r.id] = nil
 }
 

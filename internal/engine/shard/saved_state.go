@@ -72,6 +72,7 @@ func (r *replica) SaveState() []byte {
 // RestoreState implements replication.StateMachine.
 func (r *replica) RestoreState(saved []byte) error {
 	r.views.closeAll()
+	r.feedSource.Close()
 	r.state = newReplicatedState(r.rows)
 	return stored.VisitCommands(slices.Clone(saved), r.applyCommand)
 }

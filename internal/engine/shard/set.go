@@ -9,6 +9,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/admission"
 	"github.com/edgechase/edgechase/internal/engine/credit"
+	"github.com/edgechase/edgechase/internal/engine/feed"
 	"github.com/edgechase/edgechase/internal/engine/liveness"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication"
@@ -54,6 +55,7 @@ type Set struct {
 	creditQueue   *credit.Queue
 	cpu           admission.CPUMarker
 	buffers       buffers
+	feedSources   feed.Sources
 }
 
 // NewSet returns a Set without replicas.
@@ -65,6 +67,7 @@ func NewSet(options Options) *Set {
 		recorders:     map[model.ShardID]*recorder{},
 		workingSets:   make([]workingSet, options.Cluster.ShardCount),
 		largeReleases: releaseQueue{context: options.Context},
+		feedSources:   feed.Sources{Context: options.Context},
 		coordinators:  liveness.NewMonitor(options.Context),
 		creditQueue:   credit.NewQueue(options.Context),
 		scheduler:     deadlock.NewScheduler(func(delay time.Duration, callback func()) { options.Context.Schedule(delay, callback) }),

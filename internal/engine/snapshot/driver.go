@@ -170,27 +170,33 @@ func (d *Driver) sendToLeader(options *leaderCall) {
 
 // Renew restarts the timeout of a snapshot on shards. It does not tell whether the snapshot is still open.
 func (d *Driver) Renew(id wire.SnapshotID, shards []model.ShardID, done func(*Failure)) {
-	d.callAll(shards, wire.SnapshotControl{Snapshot: id, Step: wire.StepRenew}, holdNumbers{}, d.cluster.Timers.Unavailable, done)
+	d.callAll(shards, wire.SnapshotControl{Snapshot: id, Step: wire.StepRenew}, stepResults{}, d.cluster.Timers.Unavailable, done)
 }
 
 // Close ends a snapshot on shards, and passes done nil once all have applied that. On a shard that stays silent, the snapshot expires.
 func (d *Driver) Close(id wire.SnapshotID, shards []model.ShardID, done func(*Failure)) {
-	d.callAll(shards, wire.SnapshotControl{Snapshot: id, Step: wire.StepClose}, holdNumbers{}, d.cluster.Timers.Unavailable, done)
+	d.callAll(shards, wire.SnapshotControl{Snapshot: id, Step: wire.StepClose}, stepResults{}, d.cluster.Timers.Unavailable, done)
 }
 
-// holdNumbers carries wire.CallReply.Hold of each shard from one step to the next.
-type holdNumbers map[model.ShardID]model.Timestamp
+// stepResults has what each shard has answered to the last step.
+type stepResults map[model.ShardID]stepResult
+
+// stepResult has the fields of wire.CallReply that outlast its callback.
+type stepResult struct {
+	hold      model.Timestamp
+	feedStart wire.FeedStart
+}
 
 // callAll passes done the first failure, or nil once all shards have taken the step.
 func (d *Driver) callAll(
-	shards []model.ShardID, request wire.SnapshotControl, holds holdNumbers, timeout time.Duration, done func(*Failure),
+	shards []model.ShardID, request wire.SnapshotControl, results stepResults, timeout time.Duration, done func(*Failure),
 ) {
 	remainingCount, isRepeatable := len(shards), request.Step == wire.StepRenew || request.Step == wire.StepClose
 	for _, shard := range shards {
-		request.Call, request.Hold = d.context.NextTimestamp(), holds[shard]
+		request.Call, request.Hold = d.context.NextTimestamp(), results[shard].hold
 		options := leaderCall{id: request.Call, shard: shard, request: new(request), timeout: timeout, isRepeatable: isRepeatable}
 		d.callLeader(options, func(reply *wire.CallReply) {
-			holds[shard] = reply.Hold
+			results[shard] = stepResult{reply.Hold, reply.FeedStart}
 			switch remainingCount--; {
 			case remainingCount < 0:
 			case reply.Status != wire.StatusOK:

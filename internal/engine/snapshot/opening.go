@@ -25,15 +25,23 @@ type opening struct {
 	timeout      time.Duration
 	deadline     time.Duration
 	holdDuration time.Duration
-	done         func(wire.SnapshotID, *Failure)
+	withCursor   bool
+	done         func(wire.SnapshotID, []wire.FeedStart, *Failure)
 }
 
 // Open opens a snapshot of the keys with prefix, which expires after timeout without a renewal.
 func (d *Driver) Open(prefix string, timeout time.Duration, done func(wire.SnapshotID, *Failure)) {
-	started := &opening{
-		driver: d, prefix: prefix, shards: model.ListPrefixShards(prefix, d.cluster.ShardCount), timeout: timeout, done: done,
-		deadline: d.context.Now() + d.cluster.Timers.Unavailable,
-	}
+	d.startOpening(&opening{prefix: prefix, timeout: timeout, done: func(id wire.SnapshotID, _ []wire.FeedStart, failure *Failure) { done(id, failure) }})
+}
+
+// OpenWithCursor is Open that also enables the change feed, and passes done an element for each of model.ListPrefixShards.
+func (d *Driver) OpenWithCursor(prefix string, timeout time.Duration, done func(wire.SnapshotID, []wire.FeedStart, *Failure)) {
+	d.startOpening(&opening{prefix: prefix, timeout: timeout, withCursor: true, done: done})
+}
+
+func (d *Driver) startOpening(started *opening) {
+	started.driver, started.shards = d, model.ListPrefixShards(started.prefix, d.cluster.ShardCount)
+	started.deadline = d.context.Now() + d.cluster.Timers.Unavailable
 	started.raiseHoldDuration(firstHoldDuration)
 	started.startAttempt(false)
 }
@@ -53,15 +61,15 @@ func (o *opening) startAttempt(isRetry bool) {
 	}
 	context := o.driver.context
 	opener := model.MakeCoordinatorID(context.Node, context.LoopIndex, context.Random.Uint32())
-	o.runSteps(wire.SnapshotID{Sequence: uint64(context.NextTimestamp()), Coordinator: opener}, steps, holdNumbers{})
+	o.runSteps(wire.SnapshotID{Sequence: uint64(context.NextTimestamp()), Coordinator: opener}, steps, stepResults{})
 }
 
-func (o *opening) runSteps(id wire.SnapshotID, steps []wire.SnapshotStep, holds holdNumbers) {
+func (o *opening) runSteps(id wire.SnapshotID, steps []wire.SnapshotStep, results stepResults) {
 	if len(steps) == 0 {
-		o.done(id, nil)
+		o.done(id, o.listFeedStarts(results), nil)
 		return
 	}
-	request := wire.SnapshotControl{Snapshot: id, Step: steps[0], Duration: o.holdDuration, Timeout: o.timeout, Prefix: o.prefix}
+	request := wire.SnapshotControl{Snapshot: id, Step: steps[0], Duration: o.holdDuration, Timeout: o.timeout, Prefix: o.prefix, WithCursor: o.withCursor}
 	shards, timeout := o.shards, o.driver.cluster.Timers.Unavailable/2
 	switch request.Step {
 	case wire.StepReserve:
@@ -73,7 +81,7 @@ func (o *opening) runSteps(id wire.SnapshotID, steps []wire.SnapshotStep, holds 
 	default:
 	}
 	startTime := o.driver.context.Now()
-	o.driver.callAll(shards, request, holds, timeout, func(failure *Failure) {
+	o.driver.callAll(shards, request, results, timeout, func(failure *Failure) {
 		// A hold must last until the slowest shard has answered, and the cut has arrived.
 		isHold := request.Step == wire.StepHold || request.Step == wire.StepHoldAndCut
 		if request.Step == wire.StepProbe && failure == nil || isHold {
@@ -84,10 +92,19 @@ func (o *opening) runSteps(id wire.SnapshotID, steps []wire.SnapshotStep, holds 
 			return
 		}
 		if request.Step == wire.StepHoldAndCut {
-			id.Sequence = uint64(holds[shards[0]])
+			id.Sequence = uint64(results[shards[0]].hold)
 		}
-		o.runSteps(id, steps[1:], holds)
+		o.runSteps(id, steps[1:], results)
 	})
+}
+
+func (o *opening) listFeedStarts(results stepResults) (starts []wire.FeedStart) {
+	if o.withCursor {
+		for _, shard := range o.shards {
+			starts = append(starts, results[shard].feedStart)
+		}
+	}
+	return starts
 }
 
 func (o *opening) failAttempt(request *wire.SnapshotControl, failure *Failure) {
@@ -98,6 +115,6 @@ func (o *opening) failAttempt(request *wire.SnapshotControl, failure *Failure) {
 	if isTransient && o.driver.context.Now() < o.deadline {
 		o.driver.context.Schedule(o.holdDuration, func() { o.startAttempt(true) })
 	} else {
-		o.done(wire.SnapshotID{}, failure)
+		o.done(wire.SnapshotID{}, nil, failure)
 	}
 }

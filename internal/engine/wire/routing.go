@@ -19,6 +19,7 @@ const (
 	KindCreditMarker
 	KindFragment
 	KindLateLoopNotice
+	KindFeedPage
 )
 
 func init() {

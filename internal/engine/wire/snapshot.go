@@ -13,6 +13,7 @@ const (
 	KindCommitHoldReply
 	KindSnapshotRead
 	KindRestoreRequest
+	KindFeedRead
 )
 
 // Kinds of the messages of snapshots and restores to coordinators.

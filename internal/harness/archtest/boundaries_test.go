@@ -20,7 +20,7 @@ var deterministicPackages = []string{
 	"./internal/engine/health", "./internal/engine/balancer", "./internal/engine/shard/stored", "./internal/storage", "./internal/storage/diskshare",
 	"./internal/base/begincredit", "./internal/base/timers", "./internal/engine/wire", "./internal/engine/replication/raftnode",
 	"./internal/engine/replication/retention", "./internal/engine/replication/replicacopy", "./internal/engine/replication/generation", "./internal/engine/recoveryplan", "./internal/engine/requestrecord", "./internal/engine/unary", "./internal/engine/waitstats",
-	"./internal/engine/replication/rejoin",
+	"./internal/engine/replication/rejoin", "./internal/engine/feed",
 }
 
 // deterministicReferences match the other imported names that deterministicPackages may use.

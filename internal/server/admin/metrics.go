@@ -77,6 +77,7 @@ func (w metricWriter) writeAllMetrics(status *NodeStatus, waitHistograms map[str
 			"A node names its first 32 classes, and counts later ones as other.", histogram)
 	}
 	w.writeDetectorMetrics(&status.Stats)
+	w.writeFeedMetrics(&status.Stats)
 	w.writeRaftMetrics(status)
 	w.writeLinkMetrics(&status.Links)
 	w.writeNodeMetrics(status)
@@ -156,7 +157,7 @@ func (w metricWriter) writeRaftMetrics(status *NodeStatus) {
 	w.writeGauge("raft_memory_log_bytes", "Size of the log entries held in memory.", float64(stats.MemoryLogBytes))
 	w.writeGauge("raft_lag_seconds", "Time that this node needs to sync the entries that it lacks. Above 0.5, it slows its shards.", stats.Lag.Seconds())
 	w.writeGauge("disk_debt", "Backlog of checkpoints and compactions, from 0 to 1. Above 0, it slows the node's shards.", stats.Debt)
-	w.writeGauge("raft_retained_log_bytes", "Size of the entries on disk for replicas that are down or lag.", float64(stats.RetainedLogBytes))
+	w.writeGauge("raft_retained_log_bytes", "Size of the entries on disk for consumers of changes, and for replicas that are down or lag.", float64(stats.RetainedLogBytes))
 	w.writeCounter("raft_retained_log_errors_total", "Failed writes and reads of the retained log.", stats.RetainedLogErrors)
 	w.writeCounter("raft_elections_total", "Elections started.", stats.ElectionsStarted)
 	for cause := range replication.ElectionCauseCount {
@@ -170,6 +171,13 @@ func (w metricWriter) writeRaftMetrics(status *NodeStatus) {
 	w.writeCounter("raft_sent_messages_total", "Replication messages sent.", stats.MessagesSent)
 	w.writeCounter("raft_snapshot_sent_bytes_total", "Size of the replica copies sent.", stats.SnapshotBytesSent)
 	w.writeCounter("raft_installed_snapshots_total", "Replica copies installed.", stats.SnapshotsInstalled)
+}
+
+func (w metricWriter) writeFeedMetrics(stats *engine.Stats) {
+	w.writeGauge("change_streams", "Open streams of changes to the consumers of this node.", float64(stats.ChangeStreams))
+	w.writeCounter("changes_sent_total", "Changes that this node's replicas have read for consumers.", stats.Feed.SentChanges)
+	w.writeCounter("changes_sent_bytes_total", "Size of those changes.", stats.Feed.SentBytes)
+	w.writeCounter("changes_not_retained_total", "Reads of changes that a replica no longer had. Another replica may have served them.", stats.Feed.NotRetainedReads)
 }
 
 func (w metricWriter) writeLinkMetrics(stats *transport.Stats) {

@@ -29,7 +29,7 @@ func restrictReaders(ctx context.Context, request any, info *grpc.UnaryServerInf
 	isAllowed := service == pb.SnapshotService_ServiceDesc.ServiceName || service == grpc_health_v1.Health_ServiceDesc.ServiceName ||
 		info.FullMethod == pb.StoreService_ListLeaders_FullMethodName
 	if !isAllowed && isReader(ctx) {
-		return nil, status.Errorf(codes.PermissionDenied, "a certificate of role %q may only read snapshots, and not call %s", pki.RoleReader, info.FullMethod)
+		return nil, status.Errorf(codes.PermissionDenied, "a certificate of role %q may only read snapshots and changes, and not call %s", pki.RoleReader, info.FullMethod)
 	}
 	return handler(ctx, request)
 }

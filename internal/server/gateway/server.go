@@ -23,6 +23,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
 	"github.com/edgechase/edgechase/internal/engine/coordinator"
+	"github.com/edgechase/edgechase/internal/engine/feed"
 	"github.com/edgechase/edgechase/internal/engine/snapshot"
 	"github.com/edgechase/edgechase/internal/engine/unary"
 )
@@ -59,6 +60,8 @@ type Loop interface {
 	Coordinator() *coordinator.Coordinator
 	// Snapshots returns the loop's driver of snapshots and restores.
 	Snapshots() *snapshot.Driver
+	// Changes returns the loop's driver of streams of changes.
+	Changes() *feed.Driver
 	// UnaryCalls returns the loop's runner of RunSteps.
 	UnaryCalls() *unary.Runner
 	// GetServingShards returns the shards that the loop leads.
@@ -97,6 +100,8 @@ type Server struct {
 	credentials *expiringCredentials
 	lifetime    context.Context // ends with Stop
 	cancel      context.CancelFunc
+	// endChangeStreams also refuses new ones.
+	endChangeStreams context.CancelFunc
 }
 
 // NewServer returns a server that is ready for Serve.
@@ -120,7 +125,10 @@ func NewServer(options Options) *Server {
 	server.grpcServer = grpc.NewServer(serverOptions...)
 	registrar := newRequestBudget(server.grpcServer)
 	pb.RegisterStoreServiceServer(registrar, server.service)
-	pb.RegisterSnapshotServiceServer(registrar, &snapshotService{options: &options, credits: credits})
+	changes := &changeService{options: &options, snapshots: &snapshotService{options: &options, credits: credits}}
+	changes.undrained, server.endChangeStreams = context.WithCancel(server.lifetime)
+	changes.register(registrar)
+	pb.RegisterSnapshotServiceServer(registrar, changes.snapshots)
 	pb.RegisterRestoreServiceServer(registrar, &restoreService{options: &options, lifetime: server.lifetime})
 	server.health.SetServingStatus(pb.StoreService_ServiceDesc.ServiceName, grpc_health_v1.HealthCheckResponse_SERVING)
 	grpc_health_v1.RegisterHealthServer(registrar, server.health)
@@ -166,6 +174,7 @@ func (s *Server) GetUnreadBytes() int64 { return s.service.budget.chargedBytes.L
 // NOT_SERVING to health checks, and waits until no transaction is open.
 func (s *Server) Drain(ctx context.Context) error {
 	s.health.Shutdown()
+	s.endChangeStreams()
 	s.service.sessions.startDrain()
 	ticker := time.NewTicker(drainPollInterval)
 	defer ticker.Stop()

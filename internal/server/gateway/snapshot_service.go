@@ -13,6 +13,7 @@ import (
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/feed"
 	"github.com/edgechase/edgechase/internal/engine/snapshot"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -108,17 +109,34 @@ func (s *snapshotService) BeginSnapshot(ctx context.Context, request *pb.BeginSn
 		return nil, err
 	}
 	token, shards := snapshotToken{prefix: request.Prefix}, model.ListPrefixShards(string(request.Prefix), s.options.ShardCount)
+	scope, err := makeCursorScope(s.options, request.Prefix)
+	if request.WithCursor && err != nil {
+		return nil, err
+	}
+	var feedStarts []wire.FeedStart
 	if err := callDriver(ctx, s.options, func(driver *snapshot.Driver, done func(error)) {
-		driver.Open(string(request.Prefix), time.Duration(microseconds)*time.Microsecond, func(id wire.SnapshotID, failure *snapshot.Failure) {
-			if token.id = id; failure == nil && ctx.Err() != nil {
+		finishOpening := func(id wire.SnapshotID, starts []wire.FeedStart, failure *snapshot.Failure) {
+			if token.id, feedStarts = id, starts; failure == nil && ctx.Err() != nil {
 				driver.Close(id, shards, func(*snapshot.Failure) {})
 			}
 			done(convertFailure(failure))
-		})
+		}
+		if timeout := time.Duration(microseconds) * time.Microsecond; request.WithCursor {
+			driver.OpenWithCursor(scope.Prefix, timeout, finishOpening)
+		} else {
+			driver.Open(scope.Prefix, timeout, func(id wire.SnapshotID, failure *snapshot.Failure) { finishOpening(id, nil, failure) })
+		}
 	}); err != nil {
 		return nil, err
 	}
-	return &pb.BeginSnapshotResponse{Snapshot: codec.Marshal(&token), ShardCount: uint32(s.options.ShardCount)}, nil
+	response := &pb.BeginSnapshotResponse{Snapshot: codec.Marshal(&token), ShardCount: uint32(s.options.ShardCount)}
+	if request.WithCursor {
+		response.Cursor = scope.FormatCursor(feed.MakeStartPositions(feedStarts))
+	}
+	for _, start := range feedStarts {
+		response.MaxCommitTimestamp = max(response.MaxCommitTimestamp, uint64(start.SealBound))
+	}
+	return response, nil
 }
 
 // RenewSnapshot restarts the timeout of a snapshot.

@@ -66,6 +66,15 @@ func (l retainedLog) FindBaseIndex(maxBytes int64) uint64 {
 	return extent.Last.Index
 }
 
+func (l retainedLog) ComputeShare(totalBytes int64) int64 {
+	var logCount, usedBytes int64
+	for shard := range l.handle.disk.retained {
+		sizeBytes := retainedLog{l.handle, shard}.GetExtent().SizeBytes
+		logCount, usedBytes = logCount+min(sizeBytes, 1), usedBytes+sizeBytes
+	}
+	return storage.ComputeRetainedShare(l.GetExtent().SizeBytes, logCount, usedBytes, totalBytes)
+}
+
 func (l retainedLog) Append(history uint64, entries storage.LogRange, done func(error)) {
 	if extent := l.GetExtent(); history != extent.History || entries.Base != extent.Last {
 		l.Truncate(math.MaxUint64)

@@ -104,6 +104,10 @@ func (l *shardLog) FindBaseIndex(maxBytes int64) uint64 {
 	return l.extent.Last.Index
 }
 
+func (l *shardLog) ComputeShare(totalBytes int64) int64 {
+	return storage.ComputeRetainedShare(l.extent.SizeBytes, l.store.logCount.Load(), l.store.sizeBytes.Load(), totalBytes)
+}
+
 // findFile returns the index in l.files of the file with the entry after baseIndex, or -1.
 func (l *shardLog) findFile(baseIndex uint64) int {
 	count, _ := slices.BinarySearchFunc(l.files, baseIndex+1, func(file logFile, index uint64) int { return cmp.Compare(file.baseIndex, index) })

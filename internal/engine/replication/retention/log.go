@@ -72,6 +72,11 @@ func (l *Log) Detach() {
 // GetSizeBytes returns the size on disk.
 func (l *Log) GetSizeBytes() int64 { return l.options.Stored.GetExtent().SizeBytes }
 
+// MakeRollingHold returns a Hold on the newest entries, with which the retained logs of the node stay within totalBytes.
+func (l *Log) MakeRollingHold(totalBytes int64) Hold {
+	return Hold{MaxBytes: l.options.Stored.ComputeShare(totalBytes)}
+}
+
 // findExtent reports whether the entries in memory continue the stored ones. Two logs of one history that share
 // a position are equal up to it, so this also rejects the files of an old disk, and those from before a snapshot.
 func (l *Log) findExtent() (extent storage.RetainedExtent, isUsable bool) {

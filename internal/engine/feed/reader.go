@@ -1,0 +1,283 @@
+// Package feed derives the committed changes from the Raft logs of shards. See docs/changes.md and spec/feed_cursors.pml.
+//
+// A Reader is a pure function from one shard's entries and a position to changes, the next position and a resolved timestamp.
+// A Source runs Readers on a replica, and a Stream collects their pages on the node of the consumer.
+// A cursor is the positions of all shards, and no other state is needed to continue.
+package feed
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
+	"github.com/edgechase/edgechase/internal/base/codec"
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/shard/stored"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
+
+// ErrRestored means that a restore has loaded rows, which are not changes.
+var ErrRestored = errors.New("a restore has loaded rows")
+
+// errPageFull and errRewound end the visit of an entry's commands.
+var errPageFull, errRewound = errors.New("the page is full"), errors.New("the scan starts again")
+
+// Reader turns one shard's applied entries into changes.
+type Reader struct {
+	selection wire.FeedSelection
+	// Nothing before start is returned. next is the position of the scan, without ScanDistance.
+	start, next wire.FeedPosition
+	prepares    map[model.TxnID]openPrepare
+	// clockBound is the highest bound of the entries before next.
+	clockBound model.Timestamp
+	// cut is nil once the seal of the cursor's snapshot has been read.
+	cut *snapshotCut
+	// WorkCount counts the entries, commands and writes that have been read.
+	WorkCount int
+
+	codec    codec.Codec
+	encoder  changeEncoder
+	commit   stored.CommitBody
+	prepared stored.PrepareBodyPrefix
+	decision stored.CommitPreparedBody
+}
+
+// openPrepare is a prepared transaction whose end has not been read.
+type openPrepare struct {
+	// index is that of the last entry with body.
+	index uint64
+	body  []byte
+	// floor is below the commit timestamp.
+	floor model.Timestamp
+}
+
+// snapshotCut describes the entries from the cut of a cursor's snapshot to its seal. They are read twice, because an increment
+// that the snapshot excludes can precede an included one. Its sum then lacks a delta that the consumer already has.
+type snapshotCut struct {
+	id wire.SnapshotID
+	// includedTxns is nil before the stored.CutSnapshot command.
+	includedTxns map[model.TxnID]bool
+	// laterDeltas has, by key, the sum of the included increments that the second scan has yet to read.
+	laterDeltas map[string]int64
+	isFirstScan bool
+}
+
+// NewReader returns a Reader of the changes from start on. It requires start.ScanDistance < start.Index.
+func NewReader(selection wire.FeedSelection, start wire.FeedPosition) *Reader {
+	r := &Reader{selection: selection, start: start}
+	if start.IsBeforeSeal {
+		r.cut = &snapshotCut{laterDeltas: map[string]int64{}, isFirstScan: true}
+	}
+	r.startScan()
+	return r
+}
+
+func (r *Reader) startScan() {
+	r.next = wire.FeedPosition{Index: r.start.Index - r.start.ScanDistance, LossTerm: r.start.LossTerm}
+	r.prepares, r.clockBound = map[model.TxnID]openPrepare{}, 0
+}
+
+// GetNextIndex returns the index of the entry that ReadEntry needs.
+func (r *Reader) GetNextIndex() uint64 { return r.next.Index }
+
+func (r *Reader) isBeforeStart() bool {
+	next, start := &r.next, &r.start
+	return r.cut != nil && r.cut.isFirstScan || next.Index <= start.Index &&
+		cmp.Or(cmp.Compare(next.Index, start.Index), cmp.Compare(next.CommandCount, start.CommandCount), cmp.Compare(next.WriteCount, start.WriteCount)) < 0
+}
+
+// GetPosition returns the position after the changes so far. They include all up to the resolved timestamp, which is 0 if unknown.
+func (r *Reader) GetPosition() (position wire.FeedPosition, resolved model.Timestamp) {
+	if r.isBeforeStart() {
+		return r.start, 0
+	}
+	if position = r.next; r.cut != nil {
+		position.ScanDistance, position.IsBeforeSeal = position.Index-(r.start.Index-r.start.ScanDistance), true
+		return position, 0
+	}
+	resolved = r.clockBound
+	for _, prepare := range r.prepares {
+		position.ScanDistance, resolved = max(position.ScanDistance, position.Index-prepare.index), min(resolved, prepare.floor)
+	}
+	return position, resolved
+}
+
+// ReadEntry adds the changes of the entry at GetNextIndex to page, until that is full. It does not retain data, which is empty for an entry without commands.
+func (r *Reader) ReadEntry(data []byte, page *Page) error {
+	bound, commandCount := stored.FindClockBound(data), uint32(0)
+	r.WorkCount++
+	err := stored.VisitCommands(data, func(kind stored.Kind, txn model.TxnID, body []byte) (err error) {
+		if commandCount++; commandCount > r.next.CommandCount {
+			if err = r.readCommand(kind, txn, body, bound, page); err == nil {
+				r.next.CommandCount, r.next.WriteCount, r.WorkCount = commandCount, 0, r.WorkCount+1
+			}
+		}
+		return err
+	})
+	switch {
+	case err == nil:
+		r.next.Index, r.next.CommandCount, r.clockBound = r.next.Index+1, 0, max(r.clockBound, bound)
+	case errors.Is(err, errRewound):
+		r.startScan()
+	case !errors.Is(err, errPageFull):
+		return fmt.Errorf("entry %d: %w", r.next.Index, err)
+	}
+	return nil
+}
+
+func (r *Reader) readCommand(kind stored.Kind, txn model.TxnID, body []byte, bound model.Timestamp, page *Page) error {
+	switch kind { //nolint:exhaustive // No other command changes a row or a prepare.
+	case stored.Commit:
+		if err := r.codec.Decode(body, &r.commit); err != nil {
+			return err
+		}
+		return r.readWrites(txn, r.commit.Writes, bound, r.next.CommandCount+1, page)
+	case stored.Prepare:
+		r.recordPrepare(txn, body, bound)
+	case stored.RestatePrepare:
+		r.recordPrepare(txn, body, 0)
+	case stored.RaisePrepare:
+		return r.raisePrepare(txn, body)
+	case stored.CommitPrepared:
+		return r.readCommitPrepared(txn, body, page)
+	case stored.AbortPrepared:
+		r.endPrepare(txn)
+	case stored.CutSnapshot:
+		return r.readCut(txn, body)
+	case stored.SealSnapshot:
+		return r.readSeal(txn)
+	case stored.Restore:
+		var step stored.RestoreStep
+		if err := r.codec.Decode(body, &step); err != nil || len(step.Rows) > 0 {
+			return cmp.Or(err, ErrRestored)
+		}
+	}
+	return nil
+}
+
+// recordPrepare keeps the floor of a prepare that is already known.
+func (r *Reader) recordPrepare(txn model.TxnID, body []byte, floor model.Timestamp) {
+	if known, exists := r.prepares[txn]; exists {
+		floor = known.floor
+		bufferpool.Release(known.body)
+	}
+	r.prepares[txn] = openPrepare{index: r.next.Index, body: bufferpool.Clone(body), floor: floor}
+}
+
+func (r *Reader) raisePrepare(txn model.TxnID, body []byte) error {
+	var promise stored.TimestampBody
+	err := r.codec.Decode(body, &promise)
+	if prepare, exists := r.prepares[txn]; exists && err == nil {
+		prepare.floor = max(prepare.floor, promise.Timestamp)
+		r.prepares[txn] = prepare
+	}
+	return err
+}
+
+func (r *Reader) endPrepare(txn model.TxnID) {
+	if prepare, exists := r.prepares[txn]; exists {
+		bufferpool.Release(prepare.body)
+		delete(r.prepares, txn)
+	}
+}
+
+func (r *Reader) readCommitPrepared(txn model.TxnID, body []byte, page *Page) error {
+	prepare, exists := r.prepares[txn]
+	if !exists { // The scan starts after the prepares whose changes have all been sent.
+		if r.next.Index < r.start.Index || r.next.Index == r.start.Index && r.next.CommandCount < r.start.CommandCount {
+			return nil
+		}
+		return fmt.Errorf("the prepare of transaction %s precedes the scan", txn)
+	}
+	if err := cmp.Or(r.codec.Decode(prepare.body, &r.prepared), r.codec.Decode(body, &r.decision)); err != nil {
+		return err
+	}
+	r.prepared.Writes = append(r.prepared.Writes, r.decision.Sums...)
+	if err := r.readWrites(txn, r.prepared.Writes, r.decision.Timestamp, 0, page); err != nil {
+		return err
+	}
+	r.endPrepare(txn)
+	return nil
+}
+
+func (r *Reader) readWrites(txn model.TxnID, writes []stored.Write, timestamp model.Timestamp, sequence uint32, page *Page) error {
+	if r.cut != nil && r.cut.includedTxns[txn] {
+		r.cut.recordIncluded(writes)
+		return nil
+	}
+	for hasStarted := false; int(r.next.WriteCount) < len(writes); r.next.WriteCount++ {
+		write := &writes[r.next.WriteCount]
+		if r.WorkCount++; !write.HasValue() || !r.isSelected(write.Key) || r.isBeforeStart() {
+			continue
+		}
+		if timestamp == 0 {
+			return fmt.Errorf("transaction %s has no commit timestamp", txn)
+		}
+		if !hasStarted {
+			hasStarted = true
+			r.encoder.startCommit(txn, timestamp, sequence)
+		}
+		if r.cut != nil && write.IsIncrement {
+			r.cut.correctSum(write)
+		}
+		if !r.encoder.appendChange(page, write) {
+			return errPageFull
+		}
+	}
+	return nil
+}
+
+func (r *Reader) isSelected(key []byte) bool {
+	if model.IsRequestRecordKey(key) {
+		return r.selection.IncludeRequestRecords
+	}
+	prefix := r.selection.Prefix
+	return len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix
+}
+
+// readCut takes the first cut of the scan as that of the cursor. No commit precedes it.
+func (r *Reader) readCut(id wire.SnapshotID, body []byte) error {
+	if r.cut == nil || r.cut.includedTxns != nil {
+		return nil
+	}
+	var cut stored.Cut
+	err := r.codec.Decode(body, &cut)
+	r.cut.id, r.cut.includedTxns = id, map[model.TxnID]bool{}
+	for _, txn := range cut.IncludedTxns {
+		r.cut.includedTxns[txn] = true
+	}
+	return err
+}
+
+func (r *Reader) readSeal(id wire.SnapshotID) error {
+	switch {
+	case r.cut == nil || r.cut.includedTxns == nil || r.cut.id != id:
+	case r.cut.isFirstScan:
+		r.cut.isFirstScan, r.cut.includedTxns = false, nil
+		return errRewound
+	default:
+		r.cut = nil
+	}
+	return nil
+}
+
+func (c *snapshotCut) recordIncluded(writes []stored.Write) {
+	for index := range writes {
+		switch write := &writes[index]; {
+		case !write.IsIncrement || !write.HasValue():
+		case c.isFirstScan:
+			c.laterDeltas[string(write.Key)] += write.Delta
+		default:
+			c.laterDeltas[string(write.Key)] -= write.Delta
+		}
+	}
+}
+
+func (c *snapshotCut) correctSum(write *stored.Write) {
+	if delta := c.laterDeltas[string(write.Key)]; delta != 0 {
+		sum, _ := strconv.ParseInt(string(write.Value.Data), 10, 64) // The leader has formatted it.
+		write.Value.Data = strconv.AppendInt(nil, sum+delta, 10)
+	}
+}
