@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/engine/backbone"
 )
 
 // Mode is the class of faults in a run.
@@ -137,6 +138,13 @@ func drawPlan(random randomSource) plan {
 		p.snapshotInterval = random.drawLogUniform(30*time.Millisecond, 300*time.Millisecond)
 	}
 	return p
+}
+
+// drawSparseCluster replaces the size of the cluster with one that has a sparse backbone, and one to three replicas per node.
+func (p *plan) drawSparseCluster(random randomSource) {
+	p.nodeCount = random.drawInt(backbone.MaxFullMeshNodes+1, 2*backbone.MaxFullMeshNodes)
+	p.shardCount = random.drawInt(p.nodeCount/4, p.nodeCount/2)
+	p.drawMembership(random)
 }
 
 // drawMembership selects five replicas, and demotions within the length of a fault.

@@ -21,6 +21,8 @@ type ScaleCase struct {
 	// FaultyNodeCount nodes lose power, and as many become slow.
 	FaultyNodeCount                         int
 	NetworkMicroseconds, PacketMicroseconds int
+	// MaxStealPercent and MaxStallMilliseconds are the arguments of varyStealTime and stallPeriodically, or 0 for even machines.
+	MaxStealPercent, MaxStallMilliseconds int
 }
 
 func (c *ScaleCase) listParameters() []loadParameter {
@@ -33,6 +35,8 @@ func (c *ScaleCase) listParameters() []loadParameter {
 		{"faulty-nodes", "number of nodes that lose power, and of those that become slow", &c.FaultyNodeCount, 10, 1, 100, nil},
 		{"network-us", "typical latency of one hop", &c.NetworkMicroseconds, 1500, 10, 20_000, nil},
 		{"packet-us", "time that a machine's tunnel takes for one packet", &c.PacketMicroseconds, 125, 0, 10_000, nil},
+		{"steal-percent", "largest share of a machine's time that its host takes; it changes every few seconds", &c.MaxStealPercent, 0, 0, 90, nil},
+		{"stall-ms", "longest stall of a machine that loses over 45% of its time", &c.MaxStallMilliseconds, 0, 0, 2000, nil},
 	}
 }
 

@@ -50,6 +50,14 @@ func (r *scaleRun) runPhases(timeline io.Writer) {
 	}
 	r.startCluster()
 	r.sampleTunnelsPeriodically()
+	for _, n := range r.nodes {
+		if r.scale.MaxStealPercent > 0 {
+			n.varyStealTime(r.scale.MaxStealPercent)
+		}
+		if r.scale.MaxStallMilliseconds > 0 {
+			n.stallPeriodically(time.Duration(r.scale.MaxStallMilliseconds) * time.Millisecond)
+		}
+	}
 	r.clients.startArrivals(source)
 	if timeline != nil {
 		fmt.Fprintln(timeline, scalePhaseHeader)

@@ -60,10 +60,17 @@ type Violation struct {
 // ErrKnownIssue is wrapped by Result.Err if every finding of the run matches a known issue.
 var ErrKnownIssue = errors.New("every finding matches a known issue in README.md")
 
+// firstSparseSeed and all higher seeds select a cluster that is too large for a full mesh.
+const firstSparseSeed = 10_000_000_000
+
 // Run simulates the cluster, workload and faults that seed selects.
 func Run(seed uint64, options Options) Result {
 	random := newRandomSource(seed)
-	w := newWorld(drawPlan(random), random, options)
+	p := drawPlan(random)
+	if seed >= firstSparseSeed {
+		p.drawSparseCluster(random)
+	}
+	w := newWorld(p, random, options)
 	w.runAllPhases()
 	result := w.collectResult()
 	result.Seed = seed

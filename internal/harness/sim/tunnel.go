@@ -19,7 +19,7 @@ func (n *node) passTunnel() time.Duration {
 	if n.limits == nil {
 		return 0
 	}
-	t, cost := &n.resources.tunnel, n.limits.packetCost
+	t, cost := &n.resources.tunnel, n.limits.packetCost*100/time.Duration(100-n.stolenPercent)
 	t.busyUntil, t.busyTime = max(t.busyUntil, n.now)+cost, t.busyTime+cost
 	return t.busyUntil - n.now
 }

@@ -1,0 +1,33 @@
+package sim
+
+import "time"
+
+// maxMeasuredStealPercent is the most that a host took of one machine in journal/many-nodes.md.
+const maxMeasuredStealPercent = 65
+
+// varyStealTime redraws the steal time of n every 1 to 8 s. With maxPercent of maxMeasuredStealPercent, the median
+// machine loses 13%, and one in twenty over 45%. The changes are no faults, so they excuse nothing.
+func (n *node) varyStealTime(maxPercent int) {
+	low, high := 0, 20
+	switch percentile := n.random.IntN(100); {
+	case percentile >= 95:
+		low, high = 45, maxMeasuredStealPercent
+	case percentile >= 75:
+		low, high = 20, 45
+	}
+	n.stolenPercent = n.random.drawInt(low, high) * maxPercent / maxMeasuredStealPercent
+	n.schedule(time.Second+n.random.drawDuration(7*time.Second), func() { n.varyStealTime(maxPercent) })
+}
+
+// stallPeriodically stops the tunnel and the event loops of n together, about once a second while over 45% of its time is stolen.
+func (n *node) stallPeriodically(maxDuration time.Duration) {
+	n.schedule(n.random.drawDuration(2*time.Second), func() { n.stallPeriodically(maxDuration) })
+	if n.stolenPercent < 45 {
+		return
+	}
+	duration, t := n.random.drawLogUniform(maxDuration/20, maxDuration), &n.resources.tunnel
+	t.busyUntil = max(t.busyUntil, n.now) + duration
+	for _, l := range n.loops {
+		l.busyUntil = max(l.busyUntil, n.now) + duration
+	}
+}
