@@ -47,6 +47,7 @@ type election struct {
 	silentTicks      int           // since the last message from a leader
 	lastContactTime  time.Duration // of that message
 	leaderPeriod     time.Duration // the Timers.Heartbeat of the last heartbeat's sender
+	extensionTicks   int           // the timeout extension of that heartbeat
 	nextCampaignTick int
 	backoffExponent  int    // grows with each candidacy that follows another
 	voteSync         uint64 // sequence number of the sync that makes the last vote durable
@@ -82,9 +83,9 @@ func (e *election) recordVote() {
 	e.postponeCampaign(voteGraceTicks)
 }
 
-// getTimeoutTicks exceeds Timers.Election while a leader with other timers sends its heartbeats too seldom for that.
+// getTimeoutTicks exceeds Timers.Election while a leader with other timers sends its heartbeats too seldom for that, or has a timeout extension.
 func (e *election) getTimeoutTicks() int {
-	return max(e.env.electionTicks, e.env.countTicks(config.MinHeartbeatsPerElection*e.leaderPeriod))
+	return max(e.env.electionTicks+e.extensionTicks, e.env.countTicks(config.MinHeartbeatsPerElection*e.leaderPeriod))
 }
 
 // hasLiveLeader expires two ticks before the election timeout, because the ticks of two nodes are not aligned.

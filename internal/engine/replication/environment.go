@@ -28,6 +28,7 @@ type environment struct {
 	health        health.Level
 	slowReason    health.Signal // has no meaning while health is Healthy
 	avoidances    avoidancePeriods
+	starvation    starvation
 	// offeredShard has the only offer of this loop to a lagging replica's leader, until offerExpiryTick.
 	offeredShard    model.ShardID
 	offerExpiryTick int

@@ -26,7 +26,8 @@ type follower struct {
 	node                 model.NodeID
 	acknowledgedSendTime time.Duration // of the latest heartbeat that it has answered
 	unresponsiveTicks    int
-	inheritedSilentTicks int // see silence
+	timeoutExtension     time.Duration // of that answer
+	inheritedSilentTicks int           // see silence
 	acceptsLeadership    bool
 	isOccupied           bool // see environment.isOccupied
 	damage               storage.Damage
@@ -123,7 +124,7 @@ func (s *followerSet) handleHeartbeatResponse(node model.NodeID, sendTime time.D
 	sender := s.get(node)
 	if sendTime >= sender.acknowledgedSendTime {
 		sender.acknowledgedSendTime = sendTime
-		sender.unresponsiveTicks = 0
+		sender.unresponsiveTicks, sender.timeoutExtension = 0, fields.TimeoutExtension
 		sender.acceptsLeadership = fields.AcceptsLeadership
 		sender.isOccupied = fields.IsOccupied
 		sender.damage, sender.copy = fields.Damage, fields.Copy

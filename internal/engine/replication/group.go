@@ -50,6 +50,12 @@ func (g group) GetLeaseExpiry() time.Duration {
 	return 0
 }
 
+func (g group) ReportLeaseExtension(extension time.Duration) {
+	if leader := g.driver.leadership; leader != nil {
+		leader.leaseExtension = extension
+	}
+}
+
 func (g group) GetEarlierLeaseExpiry(longestLease time.Duration) time.Duration {
 	return g.driver.earlierLeases.renewalTime + longestLease
 }

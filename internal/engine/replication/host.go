@@ -223,6 +223,7 @@ func (h *Host) ChangeReplicas(shard model.ShardID, desired []model.NodeID) error
 func (h *Host) runTick() {
 	h.env.tickCount++
 	h.env.reportedLags.runTick()
+	h.env.starvation.runTick(&h.env)
 	h.env.syncs.runTick(h.options.IsDiskStalled != nil && h.options.IsDiskStalled())
 	h.env.maxMemoryLogBytes = h.computeMaxMemoryLogBytes()
 	h.Flush()

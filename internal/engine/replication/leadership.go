@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication/raftnode"
 	"github.com/edgechase/edgechase/internal/storage"
@@ -25,6 +27,8 @@ type leadership struct {
 	holds           holdPlanner
 	snapshots       *snapshotSender
 	hasSubmitted    bool
+	// leaseExtension is the argument of the last Group.ReportLeaseExtension.
+	leaseExtension time.Duration
 	// announcementCount is the number of turns of replica.announceRecoveryInTurn.
 	announcementCount int
 }
@@ -36,6 +40,7 @@ func newLeadership(driver *raftDriver) *leadership {
 	if pending := log.findPendingMembership(log.memory.getLastIndex()); pending != nil {
 		l.proposals.barrierIndex = pending.Position.Index
 	}
+	peers.timeoutExtension = env.getTimeoutExtension()
 	l.streams = streamSet{leader: l}
 	l.transfer = leaderTransfer{
 		env: env, raft: node, log: log, peers: peers, followers: &l.followers, streams: &l.streams, proposals: &l.proposals,
@@ -60,7 +65,7 @@ func newLeadership(driver *raftDriver) *leadership {
 // canContinue reports whether a quorum responds and the disk works. A sole voter has no successor, so it always continues.
 func (l *leadership) canContinue() bool {
 	voters := l.log.membership.Voters
-	isConnected := l.followers.hasQuorum(voters, func(f *follower) bool { return f.unresponsiveTicks <= l.env.electionTicks+1 })
+	isConnected := l.followers.hasQuorum(voters, func(f *follower) bool { return !l.hasTimedOut(f) })
 	return isConnected && !l.env.isSuspended() && (!l.env.syncs.isStalled() || len(voters) == 1)
 }
 
@@ -75,6 +80,7 @@ func (l *leadership) isEveryCopyLost() bool {
 
 func (l *leadership) runTick() {
 	l.peers.absentVoters, l.peers.silences = l.followers.listAbsentVoters(), l.followers.appendSilences(l.peers.silences[:0])
+	l.peers.timeoutExtension = max(l.leaseExtension, l.env.getTimeoutExtension())
 	l.peers.displacements.runTick(l.log.membership.Desired)
 	l.streams.runTick()
 	l.raft.SendHeartbeats()

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -41,9 +43,11 @@ type peerSet struct {
 	// unheardVoters have not answered this incarnation, in a group that may skip them. The slice is immutable.
 	unheardVoters []model.NodeID
 	// absentVoters is followerSet.listAbsentVoters, and immutable. Heartbeats carry it to the followers.
-	absentVoters  []model.NodeID
-	silences      []silence
-	displacements displacementList
+	absentVoters []model.NodeID
+	silences     []silence
+	// timeoutExtension is that of this replica's heartbeats while it leads.
+	timeoutExtension time.Duration
+	displacements    displacementList
 	// urgentIndex is that of the last entry of the last expedited append, or 0. It affects only latency.
 	urgentIndex uint64
 	// isClosed drops the acknowledgments that still wait for a sync, because their entries are destroyed.
@@ -156,7 +160,7 @@ func (p *peerSet) sendHeartbeat(message *raftpb.Message, log *replicaLog) {
 	p.env.outbound.Heartbeat = heartbeatFields{
 		ReplicatedIndex: log.replicatedIndex, Holds: log.holds, AbsentVoters: p.absentVoters, Silences: p.silences, Displacements: p.displacements,
 		Lag: p.env.credits.getBudget(p.env.links, model.NodeID(message.To)).GetLag(), Period: p.env.cluster.Timers.Heartbeat,
-		Next: makeNextHeartbeatFields(p.env.context),
+		TimeoutExtension: p.timeoutExtension, Next: makeNextHeartbeatFields(p.env.context),
 	}
 	p.sendRaftMessage(message)
 }
@@ -164,6 +168,7 @@ func (p *peerSet) sendHeartbeat(message *raftpb.Message, log *replicaLog) {
 func (p *peerSet) sendHeartbeatResponse(message *raftpb.Message, acceptsLeadership bool, damage storage.Damage, progress copyProgress) {
 	p.env.outbound.Heartbeat = heartbeatFields{
 		AcceptsLeadership: acceptsLeadership, IsOccupied: p.env.isOccupied, Damage: damage, Copy: progress, Health: p.env.health, TokenIssuer: p.findTokenIssuer(),
+		TimeoutExtension: p.env.getTimeoutExtension(),
 	}
 	p.sendRaftMessage(message)
 }

@@ -117,7 +117,7 @@ func (d *raftDriver) handleMessage(received *raftMessage) {
 		d.election.recordLeaderContact(message.Term)
 		heartbeat.convertTicks(d.env.cluster.Timers.Heartbeat)
 		if message.Term >= d.log.getTerm() {
-			d.election.leaderPeriod = heartbeat.Period
+			d.election.leaderPeriod, d.election.extensionTicks = heartbeat.Period, d.env.countExtensionTicks(heartbeat.TimeoutExtension)
 			d.log.replicatedIndex, d.log.holds = heartbeat.ReplicatedIndex, heartbeat.Holds
 			d.peers.displacements = append(d.peers.displacements[:0], heartbeat.Displacements...)
 		}

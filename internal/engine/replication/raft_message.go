@@ -42,6 +42,8 @@ type heartbeatFields struct {
 	// Period is the leader's Timers.Heartbeat, and thus the length of the ticks in Silences and Displacements.
 	Period time.Duration
 	Next   nextHeartbeatFields
+	// TimeoutExtension is that of the sender, in both directions; see timeout_extension.go.
+	TimeoutExtension time.Duration
 	// The remaining fields describe the follower.
 	AcceptsLeadership bool
 	IsOccupied        bool
@@ -70,6 +72,7 @@ func (f *heartbeatFields) Code(c *codec.Codec) {
 	codec.ReusedSlice(c, &f.Displacements, codec.Struct)
 	codec.Int(c, &f.Lag)
 	codec.Int(c, &f.Period)
+	codec.Int(c, &f.TimeoutExtension)
 	codec.Bool(c, &f.AcceptsLeadership)
 	codec.Bool(c, &f.IsOccupied)
 	codec.Int(c, &f.Damage)

@@ -23,6 +23,8 @@ func (fakeGroup) Propose([]byte) {}
 
 func (fakeGroup) ExpediteProposals() {}
 
+func (fakeGroup) ReportLeaseExtension(time.Duration) {}
+
 func (fakeGroup) MustLeaveNode() bool { return false }
 
 func (fakeGroup) GetLeaseExpiry() time.Duration { return time.Hour }

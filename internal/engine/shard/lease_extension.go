@@ -132,6 +132,7 @@ func (e *leaseExtender) requireExtension(needed time.Duration) {
 
 func (e *leaseExtender) proposeExtension(extension time.Duration) {
 	e.proposed = extension
+	e.group.ReportLeaseExtension(extension)
 	e.proposer.propose(stored.SetLeaseExtension, model.TxnID{}, &stored.LeaseExtensionBody{Extension: extension})
 }
 

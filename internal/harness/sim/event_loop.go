@@ -45,7 +45,7 @@ type eventLoop struct {
 func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	l := &eventLoop{node: n, context: &loop.Context{
 		Node: n.id, LoopIndex: index, LoopCount: loopCount,
-		Random: newRandomSource(n.random.Uint64()).Rand, Logger: slog.New(slog.DiscardHandler),
+		Random: newRandomSource(n.random.Uint64()).Rand, Logger: n.newLogger(),
 	}}
 	l.onWake, l.sink, l.inbox = l.runIteration, newEventSink(l), scheduler.NewInbox(n.id, index)
 	l.context.RunInBackground = func(work, done func()) {
@@ -78,6 +78,20 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	l.scheduler = scheduler.New(l.context, loopDriver{l}, loopDriver{l})
 	l.wakeUp()
 	return l
+}
+
+// newLogger writes to the trace, with the simulated time instead of the real one.
+func (n *node) newLogger() *slog.Logger {
+	if n.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	replaceTime := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.Duration(slog.TimeKey, n.now)
+		}
+		return attribute
+	}
+	return slog.New(slog.NewTextHandler(n.trace, &slog.HandlerOptions{ReplaceAttr: replaceTime})).With("node", n.id)
 }
 
 func (l *eventLoop) openStorage() (storage.Log, storage.Store, storage.RetainedLogs) {

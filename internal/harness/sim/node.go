@@ -30,6 +30,8 @@ type node struct {
 	resources *nodeResources // nil unless the world has limits
 
 	isPaused, isDiskStalled bool
+	// isSuspected is set during the part of a stall in which clients take the node for failed.
+	isSuspected bool
 	// extraCPUPercent models a slower processor, and competitorCount other programs that take equal shares of it.
 	extraCPUPercent, competitorCount int
 	// stolenPercent of the processor's time is taken by a hypervisor.

@@ -47,7 +47,9 @@ func (a *attempt) enableResume() {
 	})
 }
 
-func (l *eventLoop) isUnresponsive() bool { return l.isPaused || l.engine.Coordinator().IsIsolated() }
+func (l *eventLoop) isUnresponsive() bool {
+	return l.isPaused || l.isSuspected || l.engine.Coordinator().IsIsolated()
+}
 
 func (a *attempt) leaveSuspectedNode() {
 	if c := a.connection; c != nil && !c.isClosed && c.loop.isUnresponsive() && a.tryLeaveNode() {

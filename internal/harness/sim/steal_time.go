@@ -16,18 +16,41 @@ func (n *node) varyStealTime(maxPercent int) {
 		low, high = 20, 45
 	}
 	n.stolenPercent = n.random.drawInt(low, high) * maxPercent / maxMeasuredStealPercent
+	n.tracef("node %d has %d%% steal time", n.id, n.stolenPercent)
 	n.schedule(time.Second+n.random.drawDuration(7*time.Second), func() { n.varyStealTime(maxPercent) })
 }
 
-// stallPeriodically stops the tunnel and the event loops of n together, about once a second while over 45% of its time is stolen.
+// stallPeriodically calls stallMachine about once a second while over 45% of its time is stolen.
 func (n *node) stallPeriodically(maxDuration time.Duration) {
-	n.schedule(n.random.drawDuration(2*time.Second), func() { n.stallPeriodically(maxDuration) })
-	if n.stolenPercent < 45 {
-		return
-	}
-	duration, t := n.random.drawLogUniform(maxDuration/20, maxDuration), &n.resources.tunnel
+	n.schedule(n.random.drawDuration(2*time.Second), func() {
+		var duration time.Duration
+		if n.stolenPercent >= 45 {
+			duration = n.random.drawLogUniform(maxDuration/20, maxDuration)
+			n.stallMachine(duration)
+		}
+		n.schedule(duration, func() { n.stallPeriodically(maxDuration) })
+	})
+}
+
+// stallMachine stops the tunnel and the event loops of n together. Its clients leave it as the Go client does.
+func (n *node) stallMachine(duration time.Duration) {
+	const clientTimeout = 400 * time.Millisecond
+	n.tracef("node %d stalls for %s", n.id, duration)
+	t := &n.resources.tunnel
 	t.busyUntil = max(t.busyUntil, n.now) + duration
 	for _, l := range n.loops {
 		l.busyUntil = max(l.busyUntil, n.now) + duration
 	}
+	if duration <= clientTimeout {
+		return
+	}
+	n.schedule(duration, func() { n.isSuspected = false })
+	n.schedule(clientTimeout, func() {
+		n.isSuspected = true
+		for _, a := range n.openAttempts.listAttempts() {
+			if a.connection != nil && a.connection.loop.node == n {
+				a.leaveSuspectedNode()
+			}
+		}
+	})
 }

@@ -103,7 +103,7 @@ func (c *traceClients) canReach(a *attempt, target *node) bool {
 // selectCoordinator prefers the leader of firstKey, and then other leaders, to which package client has connections.
 func (c *traceClients) selectCoordinator(a *attempt, firstKey string) *node {
 	isUsable := func(leader *eventSink) bool {
-		return leader != nil && c.canReach(a, leader.node) && leader.acceptsClients() && !leader.isPaused && !leader.engine.IsAvoided()
+		return leader != nil && c.canReach(a, leader.node) && leader.acceptsClients() && !leader.isPaused && !leader.isSuspected && !leader.engine.IsAvoided()
 	}
 	shard := c.rows.findShard(firstKey)
 	if leader := c.locks.tables[shard].leader; isUsable(leader) {
