@@ -203,10 +203,10 @@ func (d *resumeDriver) sendClaims(txn *transaction, isSelected func(model.ShardI
 	}
 }
 
-// sendReservations reaches the shards other than the primary that have lost the transaction's locks with their leader.
+// sendReservations reaches the shards other than the primary on which the transaction has locks.
 func (d *resumeDriver) sendReservations(txn *transaction, action wire.ClaimAction, isSelected func(model.ShardID) bool) {
 	for index := range txn.held.participants {
-		if held := &txn.held.participants[index]; held.shard != txn.resumption.primary && isSelected(held.shard) && d.claims.needsClaim(txn, held) {
+		if held := &txn.held.participants[index]; held.shard != txn.resumption.primary && isSelected(held.shard) && d.routes.confirmRoute(held.shard) {
 			d.claims.sendClaim(txn, held.shard, &wire.Claim{Action: action})
 		}
 	}

@@ -27,6 +27,7 @@ type claimKeeper struct {
 	findCommit func(txn model.TxnID, done func(model.Outcome))
 	sendReply  func(*wire.Claim, wire.ClaimReply)
 	auditor    *txnAuditor
+	sweeper    *livenessSweeper
 	// loadForRequest is replica.loadForRequest.
 	loadForRequest func(set *restrictionSet, txn model.TxnID, request wire.Message, done func())
 
@@ -47,7 +48,9 @@ func (k *claimKeeper) handleClaim(claim *wire.Claim) {
 	}
 	k.period.lastClaimTime = k.env.context.Now()
 	if claim.Action == wire.ActionReserve || claim.Action == wire.ActionUnreserve {
-		k.period.updateReservations(claim)
+		if k.sweeper.updateAwaitedResume(claim); claim.HeldEpoch < claim.Epoch {
+			k.period.updateReservations(claim)
+		}
 		return
 	}
 	if restrictions.byTxn.Get(claim.Txn).refusesResumes {

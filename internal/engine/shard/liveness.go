@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -121,10 +122,23 @@ type livenessSweeper struct {
 	releaser     *lockReleaser
 	participant  *commitParticipant
 	coordinators *liveness.Monitor
+	// awaitedResumes has the time until which each transaction whose resume waits for its primary does not expire.
+	awaitedResumes map[model.TxnID]time.Duration
+}
+
+// updateAwaitedResume handles wire.ActionReserve and wire.ActionUnreserve. The primary is often on the silent
+// coordinator's node, so its answer can take longer than Timers.Coordinator. The resume fails after Timers.Unavailable.
+func (s *livenessSweeper) updateAwaitedResume(claim *wire.Claim) {
+	if claim.Action == wire.ActionUnreserve {
+		delete(s.awaitedResumes, claim.Txn)
+	} else if _, isAwaited := s.awaitedResumes[claim.Txn]; !isAwaited && s.txns.find(claim.Txn) != nil {
+		s.awaitedResumes[claim.Txn] = s.env.context.Now() + s.env.cluster.Timers.Unavailable
+	}
 }
 
 // startSweep expires the silent coordinators, and adds to shards those that need a ping. A short transaction causes none.
 func (s *livenessSweeper) startSweep(shards map[uint32]model.ShardID) {
+	maps.DeleteFunc(s.awaitedResumes, func(_ model.TxnID, expiry time.Duration) bool { return s.env.context.Now() >= expiry })
 	expired := map[uint32]*ownerRecord{}
 	for _, coordinator := range slices.Collect(s.txns.owners.Keys) {
 		owner := s.txns.owners.Get(coordinator)
@@ -159,6 +173,8 @@ func (s *livenessSweeper) expireTxns(owners map[uint32]*ownerRecord) {
 		switch owner := owners[getCoordinator(txn)]; {
 		case owner == nil || txn.State.isEnded():
 		case s.txns.sweepNumber-txn.State.arrivalSweep < minAge: // It may follow a heal, so the pings from before its arrival do not count.
+			owner.needsExpiry = true
+		case s.awaitedResumes[txn.ID] != 0:
 			owner.needsExpiry = true
 		case txn.State.isLiveIn(phasePrepared):
 			s.participant.queryDecision(txn)

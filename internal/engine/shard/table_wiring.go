@@ -19,6 +19,7 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 	t.detector = newDetector(t, set.scheduler)
 	t.proposer = &proposer{env: env, group: r.group}
 	t.lease = &leaseExtender{env: env, group: r.group, state: &r.state, proposer: t.proposer, proposed: r.state.leaseExtension}
+	r.group.ReportLeaseExtension(t.lease.proposed)
 	t.restrictor = &restrictor{set: &r.state.restrictions, proposer: t.proposer}
 	reclaims := &reclaimPeriod{env: env, locks: locks, accounts: content.accounts, held: &txns.held}
 	t.commits = newCommitSequence(&r.state)
@@ -70,7 +71,9 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 	t.acquirer.hasAborted = func(id model.TxnID) bool {
 		return t.victims.unreported.Get(id) || r.state.restrictions.byTxn.Get(id).abortedAt != 0
 	}
-	t.sweeper = &livenessSweeper{env: env, txns: txns, releaser: t.releaser, participant: t.participant, coordinators: set.coordinators}
+	t.sweeper = &livenessSweeper{
+		env: env, txns: txns, releaser: t.releaser, participant: t.participant, coordinators: set.coordinators, awaitedResumes: map[model.TxnID]time.Duration{},
+	}
 	t.auditor = &txnAuditor{env: env, txns: txns, releaser: t.releaser, participant: t.participant, abortRequestTimes: map[uint32]time.Duration{}}
 	t.primary.requestAbort, txns.held.markDirty = t.auditor.requestAbort, r.markDirty
 	t.intents = &intentKeeper{
@@ -80,7 +83,7 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 	t.claims = &claimKeeper{
 		env: env, txns: txns, detector: t.detector, waits: t.waits, period: reclaims, restrictor: t.restrictor, sendReply: r.sendClaimReply,
 		votes: t.votes, releaser: t.releaser, refusals: &r.state.refusals, findCommit: r.findCommit, digests: &r.state.callDigests, tokens: tokens,
-		auditor: t.auditor, loadForRequest: r.loadForRequest, increments: t.increments,
+		auditor: t.auditor, sweeper: t.sweeper, loadForRequest: r.loadForRequest, increments: t.increments,
 	}
 	t.feed = &feedKeeper{env: env, state: &r.state, proposer: t.proposer, votes: t.votes, canPropose: r.hasLeasedTable}
 	t.snapshots = &snapshotCutter{

@@ -78,7 +78,7 @@ type ClaimAction uint8
 // Claim actions. ActionReserve and ActionUnreserve have no reply.
 const (
 	ActionClaim ClaimAction = iota
-	// ActionReserve keeps a new epoch from granting the rows to others, while the resume waits for its primary.
+	// ActionReserve keeps a new epoch from granting the rows to others, and a shard from expiring the transaction, while the resume waits for its primary.
 	ActionReserve
 	// ActionUnreserve undoes that, if no claim will follow.
 	ActionUnreserve

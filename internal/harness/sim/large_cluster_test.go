@@ -3,11 +3,13 @@ package sim
 import (
 	"flag"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 var largeNodeCount = flag.Int("nodes", 40, "size of the large cluster")
 
-// Random plans have too few nodes for a sparse backbone, in which announcements are forwarded and searches ask only neighbors.
+// On a sparse backbone, announcements are forwarded and searches ask only neighbors.
 func TestLargeClusterWithRandomFaults(t *testing.T) {
 	t.Parallel()
 	for seed := range *scriptSeedCount {
@@ -18,4 +20,10 @@ func TestLargeClusterWithRandomFaults(t *testing.T) {
 		w.runAllPhases()
 		checkRandomRun(t, new(Result{Seed: seed, Violations: w.violations}).Err())
 	}
+}
+
+func TestRandomRunsOnASparseBackbone(t *testing.T) {
+	t.Parallel()
+	summary := RunSuite(t.Context(), Suite{FirstSeed: firstSparseSeed, RunCount: 60, WorkerCount: 2, OnFailure: func(err error) { checkRandomRun(t, err) }})
+	require.Positive(t, summary.DeadlockAborts)
 }

@@ -126,10 +126,7 @@ func TestCyclesAreBrokenInTimeUntilAVerySlowNodeIsAvoided(t *testing.T) {
 			slowDown(r.nodes[0])
 			longest := r.measureLongestCycle(t, 2*history.AvoidanceTime)
 			require.False(t, slices.Contains(r.listLeaders(), r.nodes[0]))
-			require.Empty(t, r.listUnknownViolations())
-			if !strings.HasSuffix(t.Name(), "/1_Mbit") { // TestTransactionsSurviveUntilAVerySlowNodeIsAvoided has the known issue of that link.
-				require.False(t, slices.ContainsFunc(r.violations, func(v Violation) bool { return v.Promise != verify.P3 }), r.violations)
-			}
+			require.Empty(t, r.listViolationsExceptP3())
 			knownissue.ExpectIntermittentFailure(t, "cycles are late until a very slow node is avoided", func(t require.TestingT) {
 				require.Less(t, longest, config.MaxBreakTime)
 				require.Empty(t, r.violations)
@@ -138,30 +135,20 @@ func TestCyclesAreBrokenInTimeUntilAVerySlowNodeIsAvoided(t *testing.T) {
 	}
 }
 
-// listUnknownViolations omits late cycles, and lost locks if the first node has stepped down instead of handing over.
-func (r *slowNodeRun) listUnknownViolations() []Violation {
-	hasSteppedDown := false
-	for _, l := range r.nodes[0].loops {
-		hasSteppedDown = hasSteppedDown || l.engine.Replication().GetStats().StepDowns > 0
-	}
-	return slices.DeleteFunc(slices.Clone(r.violations), func(v Violation) bool {
-		return v.Promise == verify.P3 || hasSteppedDown && v.Promise == verify.P9 && strings.Contains(v.Message, "ended as LOCK_LOST")
-	})
+func (r *slowNodeRun) listViolationsExceptP3() []Violation {
+	return slices.DeleteFunc(slices.Clone(r.violations), func(v Violation) bool { return v.Promise == verify.P3 })
 }
 
-// Heartbeats share the link's queue, so the leader takes its followers for failed. About one seed in four then loses a lock.
+// Heartbeats share the link's queue, and so do the claims of resumed commits whose primary is on that node.
 func TestTransactionsSurviveUntilAVerySlowNodeIsAvoided(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []string{"9", "10", "20"} {
+	for _, seed := range []string{"9", "10", "16", "20", "21"} {
 		t.Run("seed="+seed, func(t *testing.T) {
 			t.Parallel()
 			r := startSlowNodeRun(t, "--nodes 5 --shards 20 --rate 3000 --seed "+seed)
 			r.nodes[0].limitLinks(1_000_000/8, true)
 			r.runFor(2 * history.AvoidanceTime)
-			require.Empty(t, r.listUnknownViolations())
-			knownissue.ExpectIntermittentFailure(t, "a leader behind a very slow link steps down", func(t require.TestingT) {
-				require.False(t, slices.ContainsFunc(r.violations, func(v Violation) bool { return v.Promise == verify.P9 }), r.violations)
-			})
+			require.Empty(t, r.listViolationsExceptP3())
 		})
 	}
 }

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/base/config"
+)
+
+// startStarvedShard returns the voters of shard 0, its leader first. They all have so much steal time that the leader has no better target.
+func startStarvedShard(t *testing.T, stolenPercent int) (*slowNodeRun, []*node) {
+	r := startSlowNodeRun(t, "--nodes 18 --shards 8 --rate 800 --packet-us 125")
+	var voters []*node
+	for _, id := range r.cluster.GetInitialReplicas(0) {
+		voters = append(voters, r.getNode(id))
+		r.getNode(id).stolenPercent = stolenPercent
+	}
+	r.runFor(time.Second)
+	require.Same(t, voters[0], r.locks.tables[0].leader.node)
+	return r, voters
+}
+
+func TestStallOfAStarvedMachineEndsNoTerm(t *testing.T) {
+	t.Parallel()
+	const stallTime = 1200 * time.Millisecond
+	for name, test := range map[string]struct {
+		stolenPercent  int
+		stalledIndexes []int
+		keepsTerm      bool
+	}{
+		"leader":                    {40, []int{0}, true},
+		"both followers":            {40, []int{1, 2}, true},
+		"leader without steal time": {0, []int{0}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, voters := startStarvedShard(t, test.stolenPercent)
+			term := r.locks.tables[0].term
+			for _, index := range test.stalledIndexes {
+				voters[index].stallMachine(stallTime)
+			}
+			r.runFor(stallTime + config.MaxBreakTime)
+			require.Equal(t, test.keepsTerm, r.locks.tables[0].term == term)
+			if test.keepsTerm {
+				require.Zero(t, r.meter.failureCount)
+				require.Empty(t, r.violations)
+			}
+		})
+	}
+}
+
+func TestStarvedLeaderIsReplacedInTimeAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	r, voters := startStarvedShard(t, 40)
+	heal := r.faults.trackFault("crash", voters[:1], voters[0].startProcess)
+	voters[0].crashProcess()
+	require.True(t, r.pollUntil(config.MaxBreakTime-200*time.Millisecond, func() bool {
+		return slices.ContainsFunc(voters[1:], func(n *node) bool { return slices.Contains(n.loops[0].engine.GetServingShards(), 0) })
+	}))
+	heal()
+	r.runFor(2 * config.MaxBreakTime)
+	require.Empty(t, r.violations)
+}
+
+func TestScaleCaseKeepsAllPromisesOnStarvedMachines(t *testing.T) {
+	t.Parallel()
+	scale := NewScaleCase()
+	scale.NodeCount, scale.ShardCount, scale.Rate, scale.PacketMicroseconds, scale.FaultyNodeCount = 24, 10, 1000, 300, 1
+	scale.Faults, scale.MaxStealPercent, scale.MaxStallMilliseconds = "power-loss,partition", maxMeasuredStealPercent, 400
+	result := RunScale(scale, Options{}, nil)
+	require.NoError(t, result.Err())
+	require.Positive(t, result.Report.DeadlockAborts)
+}
