@@ -33,6 +33,20 @@ type demandTracker struct {
 	// leaderAddresses is the last answer to ListLeaders.
 	leaderAddresses atomic.Pointer[[]string]
 	lastRequestTime time.Time
+	// wasConnected has the addresses that have had a ready connection.
+	wasConnected map[string]bool
+}
+
+// recordConnections updates wasConnected, which it keeps from growing beyond listedAddresses.
+func (d *demandTracker) recordConnections(connections []*connection, listedAddresses []string) {
+	if d.wasConnected == nil || len(d.wasConnected) > len(listedAddresses) {
+		d.wasConnected = map[string]bool{}
+	}
+	for _, connection := range connections {
+		if connection.isReady.Load() {
+			d.wasConnected[connection.address] = true
+		}
+	}
 }
 
 func (d *demandTracker) getMissCounts(shardCount int) missCounts {

@@ -77,6 +77,7 @@ func (p *pool) run() {
 		select {
 		case <-p.changed:
 			hasChanged = true
+			p.followDemand() // A dial may have ended.
 		case <-ticker.C:
 			// A timer's goroutine runs before the other runnable ones, and a socket's reader after them. Without
 			// this yield, a burst of goroutines in this process would count as a node's silence.

@@ -10,7 +10,8 @@ import (
 const (
 	// initialConnectionCount nodes are dialed at once by Connect.
 	initialConnectionCount = 8
-	// maxPendingDials limits the dials for leaders, and maxPendingReplacements those of a pool below its minimum.
+	// maxPendingDials limits the first dials of leaders. maxPendingReplacements limits the dials of leaders
+	// that have been connected, whose paths exist, and those of a pool below its minimum.
 	maxPendingDials        = 4
 	maxPendingReplacements = 32
 	// maxUnhintedConnections limits the growth of a pool that does not know which nodes lead.
@@ -78,6 +79,7 @@ func (p *pool) dialAnyNodes(targetCount int) {
 // followDemand dials the leaders of the shards on which transactions keep beginning.
 func (p *pool) followDemand() {
 	current := p.routes.Load()
+	p.demand.recordConnections(p.connections, p.addresses)
 	if p.options.KeepConnections {
 		current.addMissesForAllShards()
 	}
@@ -93,12 +95,27 @@ func (p *pool) followDemand() {
 	for _, connection := range p.connections {
 		connection.health.needsPlacement = connection.health.needsPlacement || isDemanded[connection.address]
 	}
-	counts := p.countConnections()
-	for ; counts.pending < maxPendingDials && counts.usable+counts.pending < p.options.MaxNodes; counts.pending++ {
-		acceptsAnyNode := isDemanded[""] && counts.usable+counts.pending < maxUnhintedConnections
-		if !p.dialNext(func(address string) bool { return acceptsAnyNode || isDemanded[address] }) {
+	p.dialLeaders(isDemanded, true, maxPendingReplacements)
+	p.dialLeaders(isDemanded, false, maxPendingDials)
+}
+
+// dialLeaders dials the addresses for which demandTracker.wasConnected equals isRedial, until maxPendingCount of those are pending.
+// So the redials of the nodes behind a partition do not delay the first dials of their successors.
+func (p *pool) dialLeaders(isDemanded map[string]bool, isRedial bool, maxPendingCount int) {
+	pendingCount, counts := 0, p.countConnections()
+	for _, connection := range p.connections {
+		if !connection.isReady.Load() && p.demand.wasConnected[connection.address] == isRedial {
+			pendingCount++
+		}
+	}
+	for totalCount := counts.usable + counts.pending; pendingCount < maxPendingCount && totalCount < p.options.MaxNodes; totalCount++ {
+		acceptsAnyNode := isDemanded[""] && totalCount < maxUnhintedConnections
+		if !p.dialNext(func(address string) bool {
+			return p.demand.wasConnected[address] == isRedial && (acceptsAnyNode || isDemanded[address])
+		}) {
 			return
 		}
+		pendingCount++
 	}
 }
 

@@ -73,6 +73,26 @@ func TestSlowDialsAreLimitedAndDelayNoTransaction(t *testing.T) {
 	deleteRows(t, store, 100)
 }
 
+// Four dials per health check would take 6 s for these leaders, both at the start and after a partition.
+func TestLeadersAreDialedAtThePaceOfTheirAnswers(t *testing.T) {
+	const leaderCount, maxRedialCount = 200, 32
+	nodes := makeFakeCluster(leaderCount+1, leaderCount)
+	leaders := nodes[:leaderCount]
+	connectToFakes(t, client.Options{NodeTimeout: time.Hour, KeepConnections: true}, nodes...)
+	require.Eventually(t, func() bool { return countNodes(leaders, isConnected) == leaderCount }, 4*time.Second, 10*time.Millisecond)
+
+	stopped := leaders[:2*maxRedialCount]
+	for _, leader := range stopped {
+		leader.server.Stop()
+		waitUntilDisconnected(t, leader)
+		leader.pause.Lock()
+		t.Cleanup(leader.pause.Unlock)
+		leader.start(t)
+	}
+	require.Eventually(t, func() bool { return countNodes(stopped, isConnected) == maxRedialCount }, testTimeout, 10*time.Millisecond)
+	require.Never(t, func() bool { return countNodes(stopped, isConnected) > maxRedialCount }, time.Second, 10*time.Millisecond)
+}
+
 func TestIdleClientKeepsOneQuietConnection(t *testing.T) {
 	t.Parallel()
 	nodes := makeFakeCluster(5, 5)

@@ -38,3 +38,11 @@ thread for each single ping. Not built:
 | Commit p99, ms | 24, 24, 26 | 24, 29, 46 |
 
 Other loads shared the disk, and we did not isolate the cause of the last p99.
+
+## Dials after a partition
+
+On 360 servers, a partition of 10 s closed half of each generator's connections. After the heal the rate stayed at 70,000-80,000 of 108,000 for 8 s, on saturated machines, and then doubled.
+A client started its four dials only at a health check, so it made at most 32 a second, and its transactions meanwhile began away from their leaders.
+During the partition, unreachable nodes held all four slots, so no new leader could be dialed.
+
+The end of a dial now starts the next, and addresses that have been connected have 32 slots of their own, because their paths exist.
