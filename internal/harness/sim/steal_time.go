@@ -5,6 +5,12 @@ import "time"
 // maxMeasuredStealPercent is the most that a host took of one machine in journal/many-nodes.md.
 const maxMeasuredStealPercent = 65
 
+// setStealTime slows the tunnel of n as well as its event loops.
+func (n *node) setStealTime(percent int) {
+	n.tracef("node %d has %d%% steal time", n.id, percent)
+	n.stolenPercent, n.resources.tunnel.stolenPercent = percent, percent
+}
+
 // varyStealTime redraws the steal time of n every 1 to 8 s. With maxPercent of maxMeasuredStealPercent, the median
 // machine loses 13%, and one in twenty over 45%. The changes are no faults, so they excuse nothing.
 func (n *node) varyStealTime(maxPercent int) {
@@ -15,8 +21,7 @@ func (n *node) varyStealTime(maxPercent int) {
 	case percentile >= 75:
 		low, high = 20, 45
 	}
-	n.stolenPercent = n.random.drawInt(low, high) * maxPercent / maxMeasuredStealPercent
-	n.tracef("node %d has %d%% steal time", n.id, n.stolenPercent)
+	n.setStealTime(n.random.drawInt(low, high) * maxPercent / maxMeasuredStealPercent)
 	n.schedule(time.Second+n.random.drawDuration(7*time.Second), func() { n.varyStealTime(maxPercent) })
 }
 

@@ -10,6 +10,8 @@ import (
 type tunnel struct {
 	busyUntil time.Duration
 	busyTime  time.Duration // since the start
+	// stolenPercent is set by node.setStealTime.
+	stolenPercent int
 	// delaySamples has the latest queue delays of a round trip.
 	delaySamples [4]time.Duration
 }
@@ -19,7 +21,7 @@ func (n *node) passTunnel() time.Duration {
 	if n.limits == nil {
 		return 0
 	}
-	t, cost := &n.resources.tunnel, n.limits.packetCost*100/time.Duration(100-n.stolenPercent)
+	t, cost := &n.resources.tunnel, n.limits.packetCost*100/time.Duration(100-n.resources.tunnel.stolenPercent)
 	t.busyUntil, t.busyTime = max(t.busyUntil, n.now)+cost, t.busyTime+cost
 	return t.busyUntil - n.now
 }

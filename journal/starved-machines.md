@@ -1,0 +1,36 @@
+# Leaders on starved machines
+
+## Problem
+
+Hosts take up to 65% of a virtual machine's time, and then also stop it for hundreds of milliseconds. Among 400 leaders, some are always in that state.
+A stall of 500 ms was a failover, which loses the lock table and ends a few transactions without a fault (P9). One run on 400 machines had six such violations.
+In another, with 360 leaders for 100 s, a loop was late by over 400 ms seven times, and once by 1.25 s.
+
+`simulate scale --steal-percent 65 --stall-ms 600` models that. Steal time slows a machine's tunnel too, and stalls stop both.
+
+## The election timeout
+
+| Option | Result |
+|---|---|
+| A longer `timers.election`, for all or for large clusters | Not built. Every failover pays for it, also on dedicated machines. |
+| Extend the lease of a starved leader | Not built. It needs a committed entry first, and a failover in one direction would wait for both extensions in turn. |
+| Extend the timeout after any late tick | Not built. A second failure after a pause, and any busy test machine, would fail over late. |
+| **Heartbeats and their responses announce a longer silence** | Chosen. No lease depends on it, so it applies from the next heartbeat. |
+
+A node announces 1 s while its steal time is over 25%, and a leader also its lease extension, for which a successor would wait anyway.
+The price is a failover of 1.7 s instead of 0.7 s if such a machine loses power. The crash of a process is as fast as before.
+
+A stall that comes before any steal time still causes a failover. With stalls of up to 1.2 s, which can begin at once, 4 of 5 simulated runs had one.
+
+## A link of 1 Mbit/s
+
+Its leader used to step down before it had handed over. Each row is the seeds of `TestTransactionsSurviveUntilAVerySlowNodeIsAvoided`:
+
+| Change | Seeds with a step-down | With `LOCK_LOST` |
+|---|---|---|
+| None | | 11 of 40 |
+| The timeout follows the lease extension | 0 of 30 | 5 of 30 |
+| A shard does not expire a transaction whose resume waits for its primary | 0 of 30 | 0 of 30 |
+
+**Wrong guess: the step-down was the only cause.** A resumed commit claims its primary first. That was on the slow node, and took 3 s to answer. Meanwhile the other shards
+expired the same node as the transaction's coordinator. They now learn of the resume at once, and keep its locks for up to `timers.unavailable`.
