@@ -144,3 +144,22 @@ func TestHeartbeatsStopOnALinkWithOnlySmallFrames(t *testing.T) {
 		})
 	}
 }
+
+func TestSparseBackbonePadsOnlyLinksWithHeartbeats(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSimulatedCluster(t, 40, 16, 5*time.Second)
+		sender := c.nodes[0]
+		sender.lane = wire.LaneControl
+		for _, peer := range c.nodes[1:] {
+			sender.sendFrame(peer.id)
+		}
+		for range 50 {
+			time.Sleep(100 * time.Millisecond)
+			sender.sendFrame(2)
+		}
+		previousBytes := sender.GetStats().SentBytes
+		sender.needsPadding.Store(true)
+		time.Sleep(time.Second)
+		require.EqualValues(t, 1, (sender.GetStats().SentBytes-previousBytes)/paddingBytes)
+	})
+}

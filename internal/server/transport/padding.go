@@ -3,11 +3,12 @@ package transport
 import (
 	"bytes"
 
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
 // A link with only small frames never notices a wrong MTU. Its heartbeats would keep a leader in office that the other
-// nodes cannot reach. So both ends of a link without progress exchange large frames with all their other peers.
+// nodes cannot reach. So both ends of a link without progress exchange large frames with their other Raft peers.
 const (
 	// paddingBytes exceeds a jumbo frame.
 	paddingBytes = 10 << 10
@@ -28,10 +29,17 @@ func (t *Transport) sendDuePadding(links []*link, tick int64) {
 	}
 	t.nextPaddingTick = tick + paddingIntervalTicks
 	for _, l := range links {
-		if l.lane == wire.LaneMain && l.direct.Load() != nil && t.linkTable[l.peer][wire.LaneControl].Load() != nil {
+		if l.lane == wire.LaneMain && l.direct.Load() != nil && t.mayCarryHeartbeats(l.peer) {
 			l.sendPadding(paddingRequest)
 		}
 	}
+}
+
+// mayCarryHeartbeats omits the hundreds of peers of a sparse backbone that have had only a few control frames. A heal or an overload
+// makes links late on every node, and each would then exchange megabytes of padding while its packets already queue.
+func (t *Transport) mayCarryHeartbeats(peer model.NodeID) bool {
+	control := t.linkTable[peer][wire.LaneControl].Load()
+	return control != nil && (t.peers.Load().isFullMesh || control.usage.trafficScore >= minShortcutScore)
 }
 
 func (l *link) sendPadding(frame []byte) {
