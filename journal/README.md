@@ -379,6 +379,7 @@ Add each new entry under its subject. A test in `internal/harness/manualtest` fa
 - [Latency between machines](latency-between-machines.md)
 - [Data beyond memory on separate machines](data-beyond-memory-on-machines.md)
 - [Many nodes](many-nodes.md)
+- [A thousand machines](thousand-machines.md)
 - [Leaders on starved machines](starved-machines.md)
 - [Faults on separate machines](machine-faults.md)
 - [One hour of overlapping faults](one-hour-soak.md)
