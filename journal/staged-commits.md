@@ -62,6 +62,31 @@ With only chains, the change lowers survival from 100% to 99.98%, and a third fe
 There one kill, 5 s after a restart of all nodes, caused 249, 54 and 67 of the losses. In the last run, nearly all of those had begun within 2 s of that restart, which is a documented limit.
 With two such clusters on 5 cores, failovers took up to 2.9 s, and one kill ended up to 2.9% of the open members before the change and 4.6% after it. Late claims are the probable cause.
 
+### Longer runs of staged members
+
+With every second member staged, a hop took 2.5 round trips and a sync, and chains of 300 [missed their limit](latency-between-machines.md) on real links.
+Staging alone passes a row on in 1.5 round trips, and the prepares follow in 1.5 and a sync each. A member that is not staged adds two round trips, because both sequences restart.
+
+| Members from one restart to the next | Round trips per hop, besides the sync | Members that one fault can end |
+|---|---|---|
+| 2 | 2.5 | 2 |
+| **8** | **1.75** | **8** |
+| 16 | 1.63 | 16 |
+| All | 1.5 | The whole chain, while one vote is late |
+
+A staged commit has a *depth*, which travels in the dependency of each grant. A reader on the same shard also counts unless the depth is 0, or a hot row would reset it; Spin shows that.
+A transaction that was granted a row with a queue is not staged across shards, so hot rows behave as before.
+
+`ROUND_TRIP=10ms scripts/measure.sh --workload gollard --rate 4000 --duration 15s` on five nodes, with both versions on the same eight cores, three times. `verify` passes.
+
+| Transactions of chains, s | Before | After |
+|---|---|---|
+| p50 | 8.9, 9.0, 8.5 | 7.7, 7.7, 7.4 |
+| p99, whose limit is 15 | **15.6, 15.7,** 14.7 | 13.1, 13.2, 12.1 |
+| Longest, of which about 5 are the hold | 16.4, 16.5, 15.4 | 13.7, 14.1, 12.5 |
+
+The price, in one pair of `chaos` runs each: ten kills under `chains` ended 81 of 105,000 transactions instead of 50, and `--faults all` under `gollard` 4,183 of 270,000 instead of 4,007.
+
 ## Staged commits delay the move of a slow leader
 
 `TestSlowLeaderMovesBesideADeadReplica` began to fail after an unrelated change of the schedule. Its node is avoided after 1.05 s, and

@@ -42,6 +42,7 @@ const (
 	IgnoreLeaseExtension    Bug = "ignore-lease-extension"    // P1: a new leader waits only for the configured lease
 	CommitBeforePredecessor Bug = "commit-before-predecessor" // P5: the reader of a staged write commits without waiting for it
 	ReclaimStagedRead       Bug = "reclaim-staged-read"       // P5: a lock is reclaimed although the value that was read was only staged
+	UnboundedStagingDepth   Bug = "unbounded-staging-depth"   // P9: one lost commit ends any number of the members of a chain
 
 	ResumeSkipsVote         Bug = "resume-skips-vote"         // P5: a resumed commit confirms its reads before their values are durable
 	LookupAbortsStaged      Bug = "lookup-aborts-staged"      // P9: a lookup ends a lock without its coordinator, and so aborts a staged commit

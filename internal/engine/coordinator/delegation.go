@@ -37,7 +37,7 @@ func (d *lockDriver) mayDelegate(txn *transaction) bool {
 	// Without a lock, a call can expire while its shard is only slow.
 	return !txn.held.isEmpty() && keepsAllValues && mayBeOrdered && txn.pipeline.delegation.recallSerial == 0 &&
 		!l.noWait && !key.isLogged && !key.isUnread && l.valueBytes < model.MaxReadBytes/2 && len(p.call.GetSteps()) <= 4*maxStagedLocks &&
-		!d.pipelines.commits.hasStagedReadElsewhere(txn) &&
+		d.pipelines.commits.computeStagingDepth(txn) == 0 &&
 		!slices.ContainsFunc(txn.held.participants, func(held participant) bool { return !d.routes.confirmRoute(held.shard) })
 }
 

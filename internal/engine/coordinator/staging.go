@@ -36,23 +36,27 @@ func (d *commitDriver) stageCommit(txn *transaction, writes []*pb.Write) {
 		txn.owner.Generation > 0 || txn.commit.isStagingForbidden || txn.commit.isStaged {
 		return
 	}
-	request := &d.request
+	request, depth := &d.request, d.computeStagingDepth(txn)
+	if depth > 0 && txn.held.hasQueue { // Only a chain stages across shards. Among hot rows, one lost commit would end a tree of readers.
+		return
+	}
 	if d.codec.Decode(primary.commitRequest, request) == nil && request.Staging == wire.StagingAllowed &&
-		txn.held.grants.coversWrites(writes) && d.findUnreachable(txn) == nil && !d.hasStagedReadElsewhere(txn) {
+		txn.held.grants.coversWrites(writes) && d.findUnreachable(txn) == nil {
 		txn.commit.markStaged(request.CallDigest)
-		request.Staging, request.Participants = wire.StagingOnly, txn.held.appendShards(request.Participants[:0])
+		request.Staging, request.StagingDepth, request.Participants = wire.StagingOnly, depth, txn.held.appendShards(request.Participants[:0])
 		d.links.Get(d.routes.GetLeader(txn.commit.primary)).Acquire(wire.Route(txn.commit.primary), d.routes.Send(txn.commit.primary, request))
 	}
 	clear(request.Writes)
 }
 
-// hasStagedReadElsewhere reports whether a shard other than the primary may refuse txn for a lost staged commit. If txn were
-// staged, its own readers would be lost in turn, and one fault could abort transactions on hot rows without end (P9).
-func (d *commitDriver) hasStagedReadElsewhere(txn *transaction) (exists bool) {
+// computeStagingDepth returns wire.CommitRequest.StagingDepth. Unless it is 0, a shard other than the primary may refuse txn for a lost staged commit.
+func (d *commitDriver) computeStagingDepth(txn *transaction) (depth uint8) {
 	txn.held.grants.visitGrants(func(grant loggedGrant) {
-		exists = exists || grant.dependency == wire.UnknownDependency && d.routes.findShard(grant.key) != txn.commit.primary
+		if readDepth, isStaged := wire.ParseStagedDependency(grant.dependency); isStaged && d.routes.findShard(grant.key) != txn.commit.primary {
+			depth = max(depth, readDepth+1)
+		}
 	})
-	return exists
+	return depth
 }
 
 // coversWrites reports whether the log has an exclusive or increment grant for each of writes.

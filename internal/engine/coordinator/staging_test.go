@@ -45,7 +45,7 @@ func TestStagedCommitOutlivesItsLimit(t *testing.T) {
 	require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_UNKNOWN}, outcomes)
 }
 
-func TestReaderOfAnotherShardsStagedValueIsNotStaged(t *testing.T) {
+func TestReaderOfAnotherShardsStagedValueIsNotStagedBesideAQueue(t *testing.T) {
 	for stagedIndex, expected := range []bool{true, false} {
 		c, call := newTestCoordinator(), makeBeginCall("{0}hot")
 		txn := beginTestTxn(c, call)
@@ -55,7 +55,7 @@ func TestReaderOfAnotherShardsStagedValueIsNotStaged(t *testing.T) {
 		} {
 			reply := &wire.LockReply{Wait: model.WaitID{Txn: txn.id, Request: txn.requests.nextNumber}, Token: 1, Values: []model.Value{{}}, HasQueue: true}
 			if index == stagedIndex {
-				reply.Dependency = wire.UnknownDependency
+				reply.Dependency = wire.MakeStagedDependency(0)
 			}
 			c.locks.handleReply(reply)
 			txn.client.session.HandleCall(next)

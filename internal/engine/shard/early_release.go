@@ -53,7 +53,8 @@ func (r *earlyReleaser) proposeCommit(txn *transaction, body *stored.CommitBody,
 func (r *earlyReleaser) stageCommit(txn *transaction, request *wire.CommitRequest) {
 	if r.canRelease(txn) && !slices.ContainsFunc(request.Writes, func(write wire.RowWrite) bool { return write.IsIncrement }) &&
 		r.stager.hasSpace() && !r.lease.isQuorumSlow() && slices.ContainsFunc(txn.Grants, (*lockRequest).HasWaiters) &&
-		!txn.State.predecessors.contains((*stagedCommit).isLost) {
+		!txn.State.predecessors.contains((*stagedCommit).isLost) &&
+		(txn.State.computeStagingDepth(request) <= wire.MaxStagingDepth || seededbug.IsActive(seededbug.UnboundedStagingDepth)) {
 		txn.State.stageCommit()
 		r.stager.addCommit(txn.Share(), request)
 		if hasUnwrittenGrant(txn, request.Writes) { // The next holder of that row can commit without txn.

@@ -21,6 +21,8 @@ type stagedCommit struct {
 	otherShards []model.ShardID
 	callDigest  uint64
 	stagedAt    time.Duration
+	// depth is at most wire.MaxStagingDepth.
+	depth uint8
 	// readers have the commit as a predecessor, in the order of their reads. It is nil unless the commit is pending.
 	readers []*transaction
 }
@@ -52,14 +54,28 @@ func (l *predecessorList) contains(matches func(*stagedCommit) bool) bool {
 
 // getDependency returns the highest commit that must be durable for the transaction's reads to be.
 func (s *txnState) getDependency() uint64 {
-	dependency := s.dependency
+	dependency, depth, hasReadStaged := s.dependency, uint8(0), false
 	for l := s.predecessors; l != nil; l = l.next {
-		if l.commit.number == 0 && !seededbug.IsActive(seededbug.ReclaimStagedRead) {
-			return wire.UnknownDependency
+		if dependency = max(dependency, l.commit.number); l.commit.number == 0 {
+			depth, hasReadStaged = max(depth, l.commit.depth), true
 		}
-		dependency = max(dependency, l.commit.number)
+	}
+	if hasReadStaged && !seededbug.IsActive(seededbug.ReclaimStagedRead) {
+		return wire.MakeStagedDependency(depth)
 	}
 	return dependency
+}
+
+// computeStagingDepth returns the depth at which request would stage the transaction. The readers of one row keep the depth 0,
+// because the stagingLimit bounds them. Any other depth grows, or it would pass from reader to reader of a hot row without end.
+func (s *txnState) computeStagingDepth(request *wire.CommitRequest) uint8 {
+	depth := request.StagingDepth
+	for l := s.predecessors; l != nil; l = l.next {
+		if l.commit.isPending() && l.commit.depth > 0 {
+			depth = max(depth, l.commit.depth+1)
+		}
+	}
+	return depth
 }
 
 // commitStager keeps a table's staged commits, and the commit requests of their readers.
@@ -105,7 +121,7 @@ func (s *commitStager) addCommit(txn *transaction, request *wire.CommitRequest) 
 	}
 	commit := &stagedCommit{
 		txn: txn, writes: cloneWrites(request.Writes), otherShards: slices.Clone(request.Participants),
-		callDigest: request.CallDigest, stagedAt: s.env.context.Now(),
+		callDigest: request.CallDigest, stagedAt: s.env.context.Now(), depth: txn.State.computeStagingDepth(request),
 	}
 	s.pending[txn] = commit
 	for _, write := range commit.writes {

@@ -185,6 +185,3 @@ func (m *ClaimReply) Code(c *codec.Codec) {
 	codec.Int(c, &m.VoteGeneration)
 	codec.Int(c, &m.MinVoteGeneration)
 }
-
-// UnknownDependency is the LockReply.Dependency of a staged value. It exceeds the last commit of every log, so no Claim restores that lock.
-const UnknownDependency = ^uint64(0)

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"math"
+
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -42,6 +44,19 @@ const (
 	StagingOnly
 )
 
+// MaxStagingDepth bounds the depth of a staged commit, and so the members of a chain of waits that one fault can end (P9).
+// The depth is 0 unless the commit depends on one that is staged on another shard. Each dependent from there on is one deeper.
+const MaxStagingDepth = 6
+
+// MakeStagedDependency returns the LockReply.Dependency of a value whose commit is staged at depth.
+// It exceeds the last commit of every log, so no Claim restores that lock.
+func MakeStagedDependency(depth uint8) uint64 { return math.MaxUint64 - uint64(depth) }
+
+// ParseStagedDependency reverses MakeStagedDependency.
+func ParseStagedDependency(dependency uint64) (depth uint8, isStaged bool) {
+	return uint8(math.MaxUint64 - dependency), math.MaxUint64-dependency <= math.MaxUint8
+}
+
 // CommitRequest has a shard check that the transaction still holds its locks, and then commit
 // (on Primary), prepare (elsewhere) or, if there are no Writes, release.
 type CommitRequest struct {
@@ -62,6 +77,8 @@ type CommitRequest struct {
 	// The next leader must know that a vote has ended the locks, or such a resume could commit a second time.
 	NeedsLoggedVote bool
 	Staging         Staging
+	// StagingDepth, with StagingOnly, exceeds the depth of each staged value that the transaction has read on another shard.
+	StagingDepth uint8
 	// CallDigest, in the request to Primary, identifies the client's call. It is 0 if the client cannot resume.
 	CallDigest uint64
 	// Participants lists the prepared shards in the request to Primary.
@@ -85,9 +102,10 @@ func (m *CommitRequest) Code(c *codec.Codec) {
 	codec.Flag(b, 43, 0, &m.IsPipelined)
 	codec.Flag(b, 43, 1, &m.HasClaimableRead)
 	codec.Flag(b, 43, 2, &m.NeedsLoggedVote)
-	codec.Section(c, m.Owner != model.Owner{} || m.Deadline != 0, func() {
+	codec.Section(c, m.Owner != model.Owner{} || m.Deadline != 0 || m.StagingDepth != 0, func() {
 		m.Owner.Code(c)
 		codec.Int(c, &m.Deadline)
+		codec.Int(c, &m.StagingDepth)
 	})
 	codec.ReusedInts(c, &m.Participants)
 	codec.Count(c, &m.Writes)

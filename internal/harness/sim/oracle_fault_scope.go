@@ -70,7 +70,7 @@ func (s *faultScope) affectsAttempt(a *attempt) bool {
 	if !s.hasFault() {
 		return false
 	}
-	if s.isGlobal || s.locks.lostReaders[a.Txn] || slices.ContainsFunc(a.coordinatorNodes, func(n *node) bool { return s.faultyNodes[n.id] }) {
+	if s.isGlobal || s.locks.hasLostRead(a.Txn) || slices.ContainsFunc(a.coordinatorNodes, func(n *node) bool { return s.faultyNodes[n.id] }) {
 		return true
 	}
 	for index := range a.Locks {

@@ -23,7 +23,7 @@ type lockOracle struct {
 	probes         waitgraph.ProbeLog
 	preparedTxns   map[model.TxnID]bool // for coverage only
 	// lostReaders have read a staged commit that was then lost, possibly through a fault of another shard.
-	lostReaders map[model.TxnID]bool
+	lostReaders map[model.TxnID]lostRead
 	// entryCount is the last lockEntry.sequence.
 	entryCount     uint64
 	hasPrefixLocks bool
@@ -38,7 +38,7 @@ type restatement struct {
 
 func newLockOracle(w *world) *lockOracle {
 	o := &lockOracle{world: w, victims: map[model.TxnID]*victim{}, preparedTxns: map[model.TxnID]bool{}, probes: waitgraph.ProbeLog{}}
-	o.lostReaders = map[model.TxnID]bool{}
+	o.lostReaders = map[model.TxnID]lostRead{}
 	o.reclaims = reclaimOracle{grantsByKey: map[string][]*lockEntry{}, validatedTxns: map[model.TxnID]bool{}}
 	for range w.plan.shardCount {
 		table := &trueTable{}
@@ -50,7 +50,7 @@ func newLockOracle(w *world) *lockOracle {
 
 func (o *lockOracle) observeRecord(sink *eventSink, record *eventlog.Record) {
 	if record.IsLostRead() {
-		o.lostReaders[record.Txn] = true
+		o.observeLostRead(record)
 	}
 	if !record.Carried || record.Type == eventlog.TableOpen {
 		o.finishRestatement()

@@ -26,6 +26,10 @@ func TestSeededBugsOfDelegationAreDetectedByTheSnapshotOracle(t *testing.T) {
 	}
 }
 
+func TestSeededBugsOfStagingAreDetectedByTheOracle(t *testing.T) {
+	require.Equal(t, verify.P9, findScriptViolation(t, seededbug.UnboundedStagingDepth, runLostChain).Violations[0].Promise)
+}
+
 // Random runs must find these without a script. Package verify sees neither probes nor which caller accepts provisional values.
 func TestSeededBugsAreDetectedByTheOracleInRandomRuns(t *testing.T) {
 	const maxSeed = 5000
