@@ -14,6 +14,9 @@ const (
 	// A new leader's cache is cold, and its disk shows a queue only after the move. So a node takes warmUpPerRound of
 	// read load in each round: about 15% of the misses of a peer with a load of lightLoad or more per second.
 	warmUpPerRound = 0.012
+	// The load falls steeply just under a disk's capacity, so saturated disks would pass leaders around, each time with a cold cache.
+	// A node therefore takes no shard with misses for saturatedRoundCount rounds after a load of saturatedReadLoad.
+	saturatedReadLoad, saturatedRoundCount = 0.7, 25
 )
 
 // measureReads ends the round for NodeLoad.Reads and NodeLoad.coldReads.
@@ -24,6 +27,9 @@ func (p *planner) measureReads(elapsed time.Duration) {
 	missTime := p.options.GetMissTime()
 	addToAverage(&p.own.Reads, readLoadPerDoubling*math.Log2(1+float64(missTime-p.missTime)/float64(elapsed)))
 	p.missTime, p.own.coldReads = missTime, max(p.own.coldReads-warmUpPerRound, 0)
+	if p.own.Reads >= saturatedReadLoad {
+		p.own.coldReads = max(p.own.coldReads, saturatedRoundCount*warmUpPerRound)
+	}
 }
 
 // addColdShard omits the part of cost that is due to the queue of source, so that an overload does not slow its own relief.

@@ -1,6 +1,7 @@
 package balancer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -90,4 +91,18 @@ func TestEvenReadLoadMovesNoLeader(t *testing.T) {
 		c.runFor(20 * time.Second)
 		require.Zero(t, c.moveCount)
 	}
+}
+
+func TestDisksThatSaturateInTurnPassOnFewLeaders(t *testing.T) {
+	c := newClusterWithMisses(t, func(model.NodeID, int) float64 { return 0 })
+	initialLeaders := slices.Clone(c.leaders)
+	for second := range 20 {
+		for shard, leader := range initialLeaders {
+			if c.missRates[model.ShardID(shard)] = 320; int(leader) == 1+second%4 {
+				c.missRates[model.ShardID(shard)] = 270
+			}
+		}
+		c.runFor(time.Second)
+	}
+	require.LessOrEqual(t, c.moveCount, 2)
 }
