@@ -10,12 +10,22 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/diskshare"
 )
 
-// BulkReads is an option of the file system of WrapFileSystem. It makes even the small reads of a file bulk reads.
-var BulkReads vfs.OpenOption = bulkReadsOption{}
+// ReadMode is a vfs.OpenOption of the file system of WrapFileSystem. It says how a file's reads share the disk.
+type ReadMode uint8
 
-type bulkReadsOption struct{}
+const (
+	// RowReads submits small reads at once, and makes large ones bulk reads.
+	RowReads ReadMode = iota
+	// BulkReads makes even the small reads bulk reads.
+	BulkReads
+	// CopyReads is for replica copies and backups, which get what a diskshare.CopyPacer allows.
+	CopyReads
+	// ReadModeCount is the number of modes.
+	ReadModeCount
+)
 
-func (bulkReadsOption) Apply(vfs.File) {}
+// Apply implements vfs.OpenOption.
+func (ReadMode) Apply(vfs.File) {}
 
 // ReadStats describes the reads of the row store, without the scrub. Those that the page cache answers count too.
 type ReadStats struct {
@@ -52,7 +62,12 @@ func (s *Scheduler) runSmallRead(file io.ReaderAt, data []byte, offset int64) (i
 	defer s.smallReadCount.Add(-1)
 	start := time.Now()
 	count, err := s.runRead(file, data, offset)
-	s.missTime.Add(int64(time.Since(start)))
+	duration := time.Since(start)
+	if s.missTime.Add(int64(duration)); duration >= diskshare.LateDelay {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.recordForegroundRequest(duration)
+	}
 	return count, err
 }
 
@@ -63,7 +78,7 @@ func (s *Scheduler) GetMissTime() time.Duration { return time.Duration(s.missTim
 // They do not take turns with background work, because a client may wait for them, and many hit the page cache.
 func (s *Scheduler) runBulkRead(file *readOnlyFile, data []byte, offset int64) (count int, err error) {
 	for count < len(data) && err == nil {
-		pieceBytes := s.startBulkRead(len(data)-count, file.isBulk)
+		pieceBytes := s.startBulkRead(len(data)-count, file.mode == BulkReads)
 		start := time.Now()
 		var pieceCount int
 		pieceCount, err = s.runRead(file.File, data[count:count+pieceBytes], offset+int64(count))
@@ -99,14 +114,16 @@ func (s *Scheduler) startBulkRead(byteCount int, isBulkFile bool) int {
 type readOnlyFile struct {
 	vfs.File
 	fileSystem *scheduledFileSystem
-	isBulk     bool
+	mode       ReadMode
 }
 
 func (f *readOnlyFile) ReadAt(data []byte, offset int64) (int, error) {
 	switch scheduler := f.fileSystem.scheduler; {
 	case f.fileSystem.readAhead.copyBytes(f, data, offset):
 		return len(data), nil
-	case f.isBulk || len(data) > diskshare.MinPieceBytes:
+	case f.mode == CopyReads:
+		return scheduler.runCopyRead(f.fileSystem.canceled, f.File, data, offset)
+	case f.mode == BulkReads || len(data) > diskshare.MinPieceBytes:
 		return scheduler.runBulkRead(f, data, offset)
 	default:
 		return scheduler.runSmallRead(f.File, data, offset)

@@ -3,7 +3,6 @@ package diskio
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,7 +47,13 @@ func (f *scheduledFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.
 	if err != nil {
 		return nil, err
 	}
-	return &readOnlyFile{File: file, fileSystem: f, isBulk: slices.Contains(options, BulkReads)}, nil
+	opened := &readOnlyFile{File: file, fileSystem: f}
+	for _, option := range options {
+		if mode, isMode := option.(ReadMode); isMode {
+			opened.mode = mode
+		}
+	}
+	return opened, nil
 }
 
 func (f *scheduledFileSystem) Unwrap() vfs.FS { return f.FS }
@@ -98,6 +103,9 @@ func (f *scheduledFile) writePieces(data []byte, write func(piece []byte, start 
 func (f *scheduledFile) writeBackPiece() {
 	var err error
 	if f.isBackground {
+		if f.class == diskshare.Copy {
+			f.scheduler.waitForCopyTurn(f.canceled, f.dirtyBytes)
+		}
 		err = f.scheduler.runInSharedPiece(f.canceled, f.class, f.dirtyBytes, func() error { return writeBackFile(f.File) })
 	} else {
 		f.scheduler.chargeOther(f.dirtyBytes, 0)

@@ -18,6 +18,8 @@ type Scheduler struct {
 	// bulkReadSlot is full while a bulk read waits for bulkReadEnded, and bulkFileSlot while one of a file with BulkReads waits for either.
 	bulkReadSlot, bulkFileSlot chan struct{}
 	bulkReadEnded              sync.Cond
+	// copyReadSlots has an element for each read in progress of a file with CopyReads.
+	copyReadSlots chan struct{}
 	// smallReadCount is the number of other reads in progress.
 	smallReadCount atomic.Int64
 	// missTime is the summed time.Duration of those reads.
@@ -39,7 +41,7 @@ type Scheduler struct {
 func NewScheduler(caps Caps) *Scheduler {
 	created := &Scheduler{
 		throttle: newThrottle(caps), origin: time.Now(), pieceSlot: make(chan struct{}, 1),
-		bulkReadSlot: make(chan struct{}, 1), bulkFileSlot: make(chan struct{}, 1),
+		bulkReadSlot: make(chan struct{}, 1), bulkFileSlot: make(chan struct{}, 1), copyReadSlots: make(chan struct{}, diskshare.MaxCopyReadCount),
 	}
 	created.bulkReadEnded.L = &created.mutex
 	return created
@@ -146,6 +148,7 @@ func (s *Scheduler) RunLogSync(byteCount int, write func() error) error {
 		s.policy.RecordReads(int(readBytes - s.reportedReadBytes))
 		s.reportedReadBytes = readBytes
 		s.policy.RecordLogSync(byteCount, duration, time.Since(s.origin))
+		s.recordForegroundRequest(duration)
 		s.stats.LogBytes += uint64(byteCount)
 	}
 	return err
@@ -163,7 +166,8 @@ func (s *Scheduler) RunPiece(canceled <-chan struct{}, class diskshare.Class, tr
 	s.pieceSlot <- struct{}{}
 	defer func() { <-s.pieceSlot }()
 	s.mutex.Lock()
-	s.policy.StartPiece(time.Since(s.origin))
+	startTime := time.Since(s.origin)
+	s.policy.StartPiece(startTime)
 	s.mutex.Unlock()
 
 	byteCount, err := transfer()
@@ -173,6 +177,9 @@ func (s *Scheduler) RunPiece(canceled <-chan struct{}, class diskshare.Class, tr
 	defer s.mutex.Unlock()
 	s.stats.BackgroundBytes[class] += uint64(RoundUpToBlock(byteCount))
 	s.policy.FinishPiece(class, byteCount, time.Since(s.origin))
+	if class == diskshare.Copy {
+		s.finishCopyTransfer(byteCount, time.Since(s.origin)-startTime)
+	}
 	return err
 }
 

@@ -57,6 +57,8 @@ const (
 
 // Policy is the state of one disk. Times are durations since any fixed origin. The zero value is ready.
 type Policy struct {
+	Copies CopyPacer
+
 	classes [ClassCount]classState
 	logLag  float64
 	// extraPieceBytes is the learned piece size above MinPieceBytes.
@@ -94,7 +96,8 @@ func (p *Policy) SetStealWait(wait time.Duration) {
 	p.stolenDelay = wakeUpsPerRequest * wait
 }
 
-func (p *Policy) getLatency() time.Duration { return p.unloadedDelay + p.stolenDelay }
+// GetLatency returns the duration of a request to the unloaded disk.
+func (p *Policy) GetLatency() time.Duration { return p.unloadedDelay + p.stolenDelay }
 
 // SetLogLag reports the size of the log in the same way. Only checkpoints reduce it.
 func (p *Policy) SetLogLag(lag float64) { p.logLag = lag }
@@ -157,7 +160,7 @@ func (p *Policy) GetSyncInterval() time.Duration {
 }
 
 func (p *Policy) isLimitingCopy(now time.Duration) bool {
-	return now < p.copyExpiryTime && p.IsBottleneck()
+	return now < p.copyExpiryTime && (p.IsBottleneck() || now < p.Copies.cutExpiryTime)
 }
 
 // StartPiece reports that a piece was submitted to the disk. The previous one must have finished.
@@ -173,7 +176,7 @@ func (p *Policy) FinishPiece(class Class, byteCount int, now time.Duration) {
 			totalWeight, largestWeight = totalWeight+weight, max(largestWeight, weight)
 		}
 	}
-	delay := max(now-p.startTime-p.getLatency(), 0)
+	delay := max(now-p.startTime-p.GetLatency(), 0)
 	p.resizePieces(float64(byteCount), delay, totalWeight)
 	p.meter.addPiece(delay, now)
 	switch class {
@@ -214,7 +217,7 @@ func (p *Policy) resizePieces(byteCount float64, delay time.Duration, totalWeigh
 	} else if delay <= targetDelay && byteCount >= math.Floor(size) {
 		next = size + size/16
 	}
-	maxBytes := maxPieceBytes * max(float64(p.getLatency())/float64(pieceLatency), 1)
+	maxBytes := maxPieceBytes * max(float64(p.GetLatency())/float64(pieceLatency), 1)
 	// One large log write must not make the next piece as large.
 	next = max(min(next, maxBytes), min(totalWeight*float64(p.logBytes), 2*size), MinPieceBytes)
 	p.extraPieceBytes = next - MinPieceBytes

@@ -27,6 +27,9 @@ func chargeRead(byteCount int) int { return max(byteCount, MinPieceBytes) }
 func (p *Policy) StartBulkRead(byteCount, smallReadCount int) (pieceBytes int) {
 	window := &p.reads
 	limitBytes := max(MinPieceBytes+window.extraBytes, min(smallReadCount/2*MinPieceBytes, maxReadWindowBytes))
+	if window.inFlightBytes == 0 { // Pieces stay large where their size is not the cause of the delay, and so save operations.
+		limitBytes = max(limitBytes, p.GetPieceBytes(Checkpoint))
+	}
 	pieceBytes = min(byteCount, limitBytes, maxPieceBytes)
 	if window.inFlightBytes+chargeRead(pieceBytes) > limitBytes {
 		return 0
@@ -38,7 +41,7 @@ func (p *Policy) StartBulkRead(byteCount, smallReadCount int) (pieceBytes int) {
 // FinishBulkRead reports that the read of a result of StartBulkRead has taken duration.
 func (p *Policy) FinishBulkRead(pieceBytes int, duration time.Duration) {
 	window, stepBytes := &p.reads, chargeRead(pieceBytes)/readWindowStepDivisor
-	if duration-p.getLatency() > targetDelay {
+	if duration-p.GetLatency() > targetDelay {
 		window.extraBytes = max(window.extraBytes-stepBytes, 0)
 	} else if 2*window.inFlightBytes >= MinPieceBytes+window.extraBytes { // An unused limit says nothing about the disk.
 		window.extraBytes = min(window.extraBytes+stepBytes, maxReadWindowBytes-MinPieceBytes)

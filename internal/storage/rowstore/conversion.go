@@ -13,6 +13,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
 	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
@@ -83,7 +84,7 @@ func (c *conversion) stageRows(file *stagedFile, shard model.ShardID, metadata s
 	rows, _ := c.store.database.NewIter(&pebble.IterOptions{ // It has no failure.
 		LowerBound: makeKey(shard, chunk.RowSpace, nil), UpperBound: makeKey(shard, chunk.RecordSpace, nil),
 	})
-	reader := &valuefile.Reader{OpenFile: c.store.values.makeOpener(shard, false)}
+	reader := &valuefile.Reader{OpenFile: c.store.values.makeOpener(shard, diskio.RowReads)}
 	for rows.First(); err == nil && rows.Valid(); rows.Next() {
 		var stored []byte
 		if stored, err = rows.ValueAndErr(); !valuefile.HasMarker(stored) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
 	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
@@ -70,7 +71,7 @@ func (e *exporter) appendParts(data []byte) (_ []byte, err error) {
 	for err == nil && e.iterator != nil && e.fileIndex < len(e.valueFiles) && len(data) < chunk.TargetBytes {
 		part := valuefile.Part{File: e.valueFiles[e.fileIndex], Offset: e.offset}
 		if e.blocks == nil {
-			if e.blocks, err = e.replica.store.values.openBlockReader(part.File); err != nil {
+			if e.blocks, err = e.replica.store.values.openBlockReader(part.File, diskio.CopyReads); err != nil {
 				return data, err
 			}
 		}
@@ -91,8 +92,8 @@ func (e *exporter) appendParts(data []byte) (_ []byte, err error) {
 
 func (e *exporter) Close() { e.replica.store.startGoroutine(e.release) }
 
-func (r *valueRegistry) openBlockReader(info valuefile.Info) (*valuefile.BlockReader, error) {
-	file, err := r.openFile(info.Shard, descriptorKey{number: info.Number, isBulk: true})
+func (r *valueRegistry) openBlockReader(info valuefile.Info, mode diskio.ReadMode) (*valuefile.BlockReader, error) {
+	file, err := r.openFile(info.Shard, descriptorKey{number: info.Number, mode: mode})
 	if err != nil {
 		return nil, err
 	}

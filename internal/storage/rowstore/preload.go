@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
@@ -32,6 +33,8 @@ type preloadState struct {
 	missCount int
 	// rejectedMissCount is missCount at the last attempt that built no segment.
 	rejectedMissCount int
+	// slowMissCount is the part of missCount that has taken minSlowMissTime.
+	slowMissCount int
 }
 
 // rowScan is the input and the result of one scan.
@@ -41,6 +44,9 @@ type rowScan struct {
 	// replacedBytes is the size of the segment's previous keySet.
 	replacedBytes int
 	canLoadRows   bool
+	// needsWarmUp makes the scan set warmUpStart to the first block of the recent values, if it finds one.
+	needsWarmUp bool
+	warmUpStart valuefile.BlockAddress
 
 	rows table
 	keys *keySet
@@ -49,12 +55,14 @@ type rowScan struct {
 }
 
 // countMiss starts a scan once the disk reads that it may save justify it.
-func (r *replica) countMiss(key []byte) {
+func (r *replica) countMiss(key []byte, duration time.Duration) {
 	state := &r.cache.preload
 	if state.isScanning || !r.index.Load().findKeySet(key).needsScan() {
 		return
 	}
-	state.missCount++
+	if state.missCount++; duration >= minSlowMissTime {
+		state.slowMissCount++
+	}
 	if state.missCount >= max(minMissCount, 2*state.rejectedMissCount) {
 		r.startScan()
 	}
@@ -78,6 +86,7 @@ func (r *replica) startScan() {
 	scan := &rowScan{
 		view: r.openView(makeKey(r.shard, chunk.RowSpace, segment.start), end), maxDiskBytes: uint64(cache.preload.missCount) * scanBytesPerMiss,
 		replacedBytes: segment.keys.getMemoryBytes(), canLoadRows: segments[0].keys == nil && cache.rows.getMemoryBytes() <= maxMergedBytes,
+		needsWarmUp: segments[0].keys == nil && 2*cache.preload.slowMissCount > cache.preload.missCount,
 	}
 	cache.preload.isScanning = true
 	r.handle.runOffLoop(func() error {
@@ -90,16 +99,20 @@ func (r *replica) startScan() {
 			return
 		}
 		// Without an eviction, the cache has every row that was written during the scan.
-		if scan.rows.rowCount > 0 && r.cacheEpoch == cacheEpoch && cache.rows.getMemoryBytes() <= maxMergedBytes {
+		isLoaded := scan.rows.rowCount > 0 && r.cacheEpoch == cacheEpoch && cache.rows.getMemoryBytes() <= maxMergedBytes
+		if isLoaded {
 			scan.rows.copyRows(&cache.rows)
 			cache.rows = scan.rows
 		}
 		r.reportIndexBytes(index.getMemoryBytes())
 		if scan.keys == nil {
-			cache.preload = preloadState{missCount: cache.preload.missCount, rejectedMissCount: cache.preload.missCount}
-		} else {
-			r.startScan()
+			cache.preload.isScanning, cache.preload.rejectedMissCount = false, cache.preload.missCount
+			return
 		}
+		if !isLoaded && scan.warmUpStart.FileNumber != 0 {
+			r.startWarmUp(scan.warmUpStart)
+		}
+		r.startScan()
 	})
 }
 
@@ -121,6 +134,8 @@ func (s *rowScan) readRows() error {
 	}
 	maxRowBytes := min(store.caches.getPreloadBytes(), maxPreloadBytes)
 	s.canLoadRows = s.canLoadRows && int64(diskBytes)+sumValueBytes(s.view.valueFiles) <= maxPreloadRatio*int64(maxRowBytes)
+	recentStart := findRecentValues(s.view.valueFiles, int64(maxRowBytes))
+	s.needsWarmUp = s.needsWarmUp && !s.view.isUnconverted
 	var hashes []uint64
 	var located []locatedRow
 	scannedBytes := 0
@@ -133,7 +148,11 @@ func (s *rowScan) readRows() error {
 		}
 		stored, err := cursor.getStored()
 		scannedBytes += len(key) + len(stored)
-		if pointer, isPointer := valuefile.ParsePointer(stored); isPointer && pointer.IsInSmallBlock(key) {
+		pointer, isPointer := valuefile.ParsePointer(stored)
+		if isPointer && s.needsWarmUp && !isBefore(pointer.BlockAddress, recentStart) && (s.warmUpStart.FileNumber == 0 || isBefore(pointer.BlockAddress, s.warmUpStart)) {
+			s.warmUpStart = pointer.BlockAddress
+		}
+		if isPointer && pointer.IsInSmallBlock(key) {
 			located = append(located, locatedRow{hashKey(key), pointer.BlockAddress})
 		} else {
 			hashes = append(hashes, hashKey(key))

@@ -3,6 +3,7 @@ package rowstore
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -23,6 +24,7 @@ type diskRead struct {
 	done       func(model.Value, error)
 	value      model.Value
 	err        error
+	duration   time.Duration
 }
 
 // readQueue has the reads of one loop. Only submitted may be used off that loop.
@@ -67,7 +69,9 @@ func (h *handle) runReader() error {
 			return nil
 		case read := <-h.reads.submitted:
 			var err error
+			start := time.Now()
 			read.value, err = reader.readRow(read.replica, read.key)
+			read.duration = time.Since(start)
 			if read.err, err = h.store.classifyReadError(read.replica.shard, err); err != nil {
 				return err
 			}

@@ -74,9 +74,13 @@ func (r *replica) ReadCached(key string) (model.Value, bool) {
 		r.setCache(&rowCache{})
 	}
 	r.cache.wasRead = true
-	keyBytes := unsafe.Slice(unsafe.StringData(key), len(key)) // A copy would escape to the heap.
-	hash := hashKey(keyBytes)
-	if value, isFound := r.cache.rows.getRow(hash, keyBytes); isFound {
+	return r.findInMemory(unsafe.Slice(unsafe.StringData(key), len(key))) // A copy would escape to the heap.
+}
+
+// findInMemory needs a cache. isKnown is also set for a row that is known to be absent.
+func (r *replica) findInMemory(key []byte) (_ model.Value, isKnown bool) {
+	hash := hashKey(key)
+	if value, isFound := r.cache.rows.getRow(hash, key); isFound {
 		return value, true
 	}
 	for _, dirty := range slices.Backward(r.layers) {
@@ -84,11 +88,11 @@ func (r *replica) ReadCached(key string) (model.Value, bool) {
 			continue
 		}
 		dirty.rows.indexEntries()
-		if value, isFound := dirty.rows.getRow(hash, keyBytes); isFound {
+		if value, isFound := dirty.rows.getRow(hash, key); isFound {
 			return value, true
 		}
 	}
-	return model.Value{}, r.index.Load().isAbsent(hash, keyBytes)
+	return model.Value{}, r.index.Load().isAbsent(hash, key)
 }
 
 func (r *replica) Read(key string, done func(model.Value, error)) {
@@ -106,7 +110,7 @@ func (r *replica) completeRead(read *diskRead) {
 			key := []byte(read.key)
 			r.cacheRow(hashKey(key), key, read.value)
 		}
-		r.countMiss([]byte(read.key))
+		r.countMiss([]byte(read.key), read.duration)
 	}
 	read.done(read.value, read.err)
 }

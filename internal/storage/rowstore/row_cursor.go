@@ -7,6 +7,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/chunk"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
 	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
@@ -146,7 +147,7 @@ func (c *rowCursor) readValue() ([]byte, error) {
 
 // fillWindow starts at the current row, which has a pointer.
 func (c *rowCursor) fillWindow() {
-	c.batch = valuefile.NewBatch(c.store.readPool, c.store.values.makeOpener(c.shard, true))
+	c.batch = valuefile.NewBatch(c.store.readPool, c.store.values.makeOpener(c.shard, diskio.BulkReads))
 	c.reservedBytes = c.store.reserveReadAhead(c.readAheadBytes)
 	for valueBytes := 0; c.iterator.Valid(); c.iterator.Next() {
 		stored, err := c.iterator.ValueAndErr()

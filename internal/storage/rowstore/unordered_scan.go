@@ -11,6 +11,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
+	"github.com/edgechase/edgechase/internal/storage/diskio"
 	"github.com/edgechase/edgechase/internal/storage/valuefile"
 )
 
@@ -259,7 +260,7 @@ func (p *scanPass) readFile(info valuefile.Info, entries []liveEntry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	blocks, err := p.view.replica.store.values.openBlockReader(info)
+	blocks, err := p.view.replica.store.values.openBlockReader(info, diskio.CopyReads)
 	if err != nil {
 		return err
 	}

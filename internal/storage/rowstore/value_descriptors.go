@@ -13,7 +13,7 @@ import (
 // descriptorKey identifies an open value file.
 type descriptorKey struct {
 	number uint64
-	isBulk bool
+	mode   diskio.ReadMode
 }
 
 // sharedFile is an open value file that its last user closes. The valueRegistry is one of them while it caches the file.
@@ -30,13 +30,13 @@ func (f *sharedFile) Close() error {
 	return f.File.Close()
 }
 
-// makeOpener returns a function for valuefile.Reader. isBulk selects diskio.BulkReads.
-func (r *valueRegistry) makeOpener(shard model.ShardID, isBulk bool) func(number uint64) (valuefile.File, error) {
-	return func(number uint64) (valuefile.File, error) { return r.openFile(shard, descriptorKey{number, isBulk}) }
+// makeOpener returns a function for valuefile.Reader.
+func (r *valueRegistry) makeOpener(shard model.ShardID, mode diskio.ReadMode) func(number uint64) (valuefile.File, error) {
+	return func(number uint64) (valuefile.File, error) { return r.openFile(shard, descriptorKey{number, mode}) }
 }
 
 func (r *valueRegistry) newReader(shard model.ShardID) *valuefile.Reader {
-	return &valuefile.Reader{OpenFile: r.makeOpener(shard, false), RejectsEscapes: r.isUnconverted(shard)}
+	return &valuefile.Reader{OpenFile: r.makeOpener(shard, diskio.RowReads), RejectsEscapes: r.isUnconverted(shard)}
 }
 
 // openFile caches descriptors, because opening a file takes as much CPU time as the rest of a cache miss.
@@ -48,11 +48,7 @@ func (r *valueRegistry) openFile(shard model.ShardID, key descriptorKey) (valuef
 		return cached, nil
 	}
 	r.mutex.Unlock()
-	options := []vfs.OpenOption{vfs.RandomReadsOption}
-	if key.isBulk {
-		options = append(options, diskio.BulkReads)
-	}
-	file, err := r.directory.fileSystem.Open(r.directory.getPath(valuefile.Info{Shard: shard, Number: key.number}.GetName()), options...)
+	file, err := r.directory.fileSystem.Open(r.directory.getPath(valuefile.Info{Shard: shard, Number: key.number}.GetName()), vfs.RandomReadsOption, key.mode)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +80,8 @@ func (r *valueRegistry) cacheDescriptor(key descriptorKey, opened *sharedFile) (
 // closeDescriptors removes files from the cache.
 func (r *valueRegistry) closeDescriptors(files []valuefile.Info) {
 	for _, file := range files {
-		for _, key := range []descriptorKey{{file.Number, false}, {file.Number, true}} {
+		for mode := range diskio.ReadModeCount {
+			key := descriptorKey{file.Number, mode}
 			r.mutex.Lock()
 			cached := r.descriptors[key]
 			delete(r.descriptors, key)

@@ -58,6 +58,9 @@ func (r *BlockReader) ReadPairs(offset int64) (_ iter.Seq2[[]byte, []byte], err 
 	return listPairs(content), err
 }
 
+// GetBlockBytes returns the stored size of the block of the last ReadPairs.
+func (r *BlockReader) GetBlockBytes() int64 { return int64(len(r.decoder.encoded)) }
+
 func (r *BlockReader) appendBytes(buffer []byte, offset, byteCount int64) ([]byte, error) {
 	end := offset + byteCount
 	if end > r.info.Length {
