@@ -14,6 +14,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/shard/stored"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -94,14 +95,15 @@ func (r *Reader) GetPosition() (position wire.FeedPosition, resolved model.Times
 		return r.start, 0
 	}
 	if position = r.next; r.cut != nil {
-		position.ScanDistance, position.IsBeforeSeal = position.Index-(r.start.Index-r.start.ScanDistance), true
+		position.ScanDistance, position.IsBeforeSeal = position.Index-(r.start.Index-r.start.ScanDistance), !seededbug.IsActive(seededbug.RestartAfterCut)
 		return position, 0
 	}
 	resolved = r.clockBound
 	for _, prepare := range r.prepares {
 		position.ScanDistance, resolved = max(position.ScanDistance, position.Index-prepare.index), min(resolved, prepare.floor)
 	}
-	return position, resolved
+	position.ScanDistance = seededbug.SelectValue(seededbug.SingleIndex, position.ScanDistance, 0)
+	return position, seededbug.SelectValue(seededbug.ResolvePastPrepare, resolved, r.clockBound)
 }
 
 // ReadEntry adds the changes of the entry at GetNextIndex to page, until that is full. It does not retain data, which is empty for an entry without commands.
@@ -203,7 +205,7 @@ func (r *Reader) readCommitPrepared(txn model.TxnID, body []byte, page *Page) er
 }
 
 func (r *Reader) readWrites(txn model.TxnID, writes []stored.Write, timestamp model.Timestamp, sequence uint32, page *Page) error {
-	if r.cut != nil && r.cut.includedTxns[txn] {
+	if r.cut != nil && r.cut.includedTxns[txn] && !seededbug.IsActive(seededbug.ReplayIncluded) {
 		r.cut.recordIncluded(writes)
 		return nil
 	}
@@ -219,7 +221,7 @@ func (r *Reader) readWrites(txn model.TxnID, writes []stored.Write, timestamp mo
 			hasStarted = true
 			r.encoder.startCommit(txn, timestamp, sequence)
 		}
-		if r.cut != nil && write.IsIncrement {
+		if r.cut != nil && write.IsIncrement && !seededbug.IsActive(seededbug.UncorrectedSum) {
 			r.cut.correctSum(write)
 		}
 		if !r.encoder.appendChange(page, write) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/loop"
 	"github.com/edgechase/edgechase/internal/engine/replication/retention"
@@ -222,7 +223,7 @@ func (c *scan) readSlice() (isAtEnd bool, _ error) {
 		c.log = c.source.replica.NewLogReader(c.continueRead)
 	}
 	switch lossTerm, position := c.source.replica.GetLossTerm(), &c.request.Position; {
-	case lossTerm > position.LossTerm:
+	case lossTerm > position.LossTerm && !seededbug.IsActive(seededbug.IgnoreRecovery):
 		return false, errRecovered
 	case lossTerm < position.LossTerm || !c.log.HasApplied(position.Index-1):
 		return false, retention.ErrNotApplied
@@ -239,7 +240,7 @@ func (c *scan) readSlice() (isAtEnd bool, _ error) {
 			c.hasReadDisk = true
 		}
 		data, err := c.log.ReadData(index)
-		if err != nil {
+		if err != nil && (!seededbug.IsActive(seededbug.SkipMissingEntries) || !errors.Is(err, retention.ErrNotRetained)) {
 			return false, err
 		}
 		if c.page.Changes == nil {

@@ -304,7 +304,10 @@ func (p *commitParticipant) commitPrepared(txn *transaction, primary model.Shard
 	writeRows(p.rows, writes)
 	p.unappliedCommits.Set(txn.ID, primary)
 	p.releaser.endToken(txn) // The command may fill its entry.
-	body := stored.CommitPreparedBody{Sums: p.sums.resolvePrepare(txn, writes), Timestamp: seededbug.SelectValue(seededbug.ParticipantTimestamp, timestamp, 0)}
+	if seededbug.IsActive(seededbug.ParticipantTimestamp) {
+		timestamp = p.env.context.NextTimestamp()
+	}
+	body := stored.CommitPreparedBody{Sums: p.sums.resolvePrepare(txn, writes), Timestamp: timestamp}
 	p.proposer.proposeLazily(stored.CommitPrepared, txn.ID, setBody(&p.env.buffers.proposed.commitPrepared, body))
 	p.votes.keepVoteIfRevoked(txn)
 	p.releaser.endTxn(txn, model.OutcomeCommitted)

@@ -36,6 +36,8 @@ const (
 	featureIdempotentCalls feature = "idempotent calls"
 	// featureScans replaces some lock calls with scans. plan.drawScans selects it.
 	featureScans feature = "scans"
+	// featureFeeds adds consumers of the change feed. plan.drawFeeds selects it.
+	featureFeeds feature = "change feeds"
 	// featureCleanStops allows the fault in which a node issues restart tokens before it exits.
 	featureCleanStops feature = "clean stops"
 )

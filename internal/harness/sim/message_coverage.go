@@ -25,6 +25,8 @@ func (c Coverage) countMessage(m message) (isWithheld bool) {
 		c.countPayload(m.decodePayload())
 	case wire.KindIntentAck:
 		c[counterIntents]++
+	case wire.KindPromise:
+		c[counterFeedPromises]++
 	default:
 	}
 	return false

@@ -31,7 +31,7 @@ func (o *replicaOracle) observeMoveRequest(shard model.ShardID) {
 }
 
 func (o *replicaOracle) sampleVotersPeriodically() {
-	if o.plan.snapshotInterval > 0 {
+	if o.plan.snapshotInterval > 0 || o.plan.feed.consumerCount > 0 {
 		o.schedule(cycleCheckInterval, o.sampleVotersPeriodically)
 		o.sampleVoters()
 	}

@@ -53,6 +53,7 @@ type plan struct {
 
 	features featureSet
 	workload workloadPlan
+	feed     feedPlan
 	// snapshotInterval, unless it is 0, is the mean time between two snapshots.
 	snapshotInterval time.Duration
 }
@@ -134,6 +135,7 @@ func drawPlan(random randomSource) plan {
 	}
 	p.drawMembership(newRandomSource(uint64(p.duration)))
 	p.drawScans(newRandomSource(uint64(p.duration) + 1))
+	p.drawFeeds(newRandomSource(uint64(p.duration) + 2))
 	if p.features.contains(featureSnapshots) {
 		p.snapshotInterval = random.drawLogUniform(30*time.Millisecond, 300*time.Millisecond)
 	}

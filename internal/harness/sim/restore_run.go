@@ -53,9 +53,7 @@ func (w *world) runRestores() bool {
 		w.coverage.incrementIf(r.countSuccesses() > 1, counterCooperativeRestores)
 		r.repeatRestores()
 		r.prepareWorkload(r.checkResult())
-		for l := range w.listLoops {
-			w.restoreEndTimestamp = max(w.restoreEndTimestamp, l.context.NextTimestamp())
-		}
+		w.restoreEndTimestamp = w.findHighestTimestamp()
 	}
 	w.plan = originalPlan
 	return len(w.violations) == 0

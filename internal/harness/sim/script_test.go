@@ -67,6 +67,7 @@ func collectScriptResult(t *testing.T, seed uint64, body func(*script), configur
 	s.startCluster()
 	body(s)
 	s.checkFinalState()
+	s.feeds.checkConsumers(nil)
 	return s.collectResult()
 }
 

@@ -131,6 +131,7 @@ func (w *world) runAllPhases() {
 	w.runFor(w.plan.duration)
 	w.checkFinalState()
 	requests.checkResults()
+	w.feeds.checkConsumers(requests.requests)
 }
 
 func (w *world) collectResult() Result {

@@ -35,17 +35,15 @@ type snapshotReader struct {
 	keys      []string
 	beginTime time.Duration
 	isRenewed bool
+	// consumer, unless it is nil, gets the snapshot's cursor and all its rows.
+	consumer *feedConsumer
 }
 
 func (w *world) startSnapshots(keys []string, endTime time.Duration) {
 	if interval := w.plan.snapshotInterval; interval > 0 {
-		delay := w.random.drawDuration(2 * interval)
-		if burst := w.plan.workload.burstInterval; w.random.drawBool(70) { // Commits follow the start of a burst.
-			delay += burst - (w.now+delay)%burst + w.random.drawDuration(32*(w.plan.networkLatency+w.plan.diskLatency))
-		}
-		w.schedule(delay, func() {
+		w.schedule(w.delayUntilCommits(w.random.drawDuration(2*interval)), func() {
 			if w.now < endTime {
-				prefix := drawElement(w.random, []string{"", "", fmt.Sprintf("{%d}", w.random.IntN(w.plan.shardCount)), drawElement(w.random, keys)})
+				prefix := w.drawPrefix(keys)
 				w.beginSnapshot(drawElement(w.random, w.nodes), prefix, keys)
 				w.startSnapshots(keys, endTime)
 			}
@@ -53,21 +51,52 @@ func (w *world) startSnapshots(keys []string, endTime time.Duration) {
 	}
 }
 
+// delayUntilCommits usually extends delay to shortly after the start of a burst.
+func (w *world) delayUntilCommits(delay time.Duration) time.Duration {
+	if burst := w.plan.workload.burstInterval; w.random.drawBool(70) {
+		delay += burst - (w.now+delay)%burst + w.random.drawDuration(32*(w.plan.networkLatency+w.plan.diskLatency))
+	}
+	return delay
+}
+
+func (w *world) drawPrefix(keys []string) string {
+	return drawElement(w.random, []string{"", "", fmt.Sprintf("{%d}", w.random.IntN(w.plan.shardCount)), drawElement(w.random, keys)})
+}
+
 // beginSnapshot opens a snapshot on opener, and reads those of keys that have prefix.
 func (w *world) beginSnapshot(opener *node, prefix string, keys []string) *snapshotReader {
+	r := w.newSnapshotReader(prefix, keys)
+	r.openSnapshot(opener)
+	return r
+}
+
+func (w *world) newSnapshotReader(prefix string, keys []string) *snapshotReader {
 	keys = slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !strings.HasPrefix(key, prefix) })
 	r := &snapshotReader{world: w, prefix: prefix, shards: model.ListPrefixShards(prefix, w.plan.shardCount), keys: keys, beginTime: w.now}
 	r.StartTime, r.Finish, r.isRenewed = w.getUnixMicroseconds(), history.FinishSnapshot, w.random.drawBool(90)
-	r.callDriver(opener, w.plan.networkLatency, func(driver *snapshot.Driver) {
-		driver.Open(prefix, simulatedSnapshotTimeout, func(id wire.SnapshotID, failure *snapshot.Failure) {
-			if r.id, r.FinishTime = id, w.getUnixMicroseconds(); failure != nil {
-				r.checkFailure(failure.Shard, failure.Status)
-			} else {
-				r.readPage(0, "", map[string][]byte{})
+	return r
+}
+
+func (r *snapshotReader) openSnapshot(opener *node) {
+	r.callDriver(opener, r.plan.networkLatency, func(driver *snapshot.Driver) {
+		if r.consumer == nil {
+			driver.Open(r.prefix, simulatedSnapshotTimeout, r.finishOpening)
+			return
+		}
+		driver.OpenWithCursor(r.prefix, simulatedSnapshotTimeout, func(id wire.SnapshotID, starts []wire.FeedStart, failure *snapshot.Failure) {
+			if r.finishOpening(id, failure); failure == nil {
+				r.consumer.startReading(starts)
 			}
 		})
 	})
-	return r
+}
+
+func (r *snapshotReader) finishOpening(id wire.SnapshotID, failure *snapshot.Failure) {
+	if r.id, r.FinishTime = id, r.getUnixMicroseconds(); failure != nil {
+		r.checkFailure(failure.Shard, failure.Status)
+	} else {
+		r.readPage(0, "", map[string][]byte{})
+	}
 }
 
 func (r *snapshotReader) callDriver(target *node, delay time.Duration, call func(*snapshot.Driver)) {
@@ -98,7 +127,7 @@ func (r *snapshotReader) readPage(shardIndex int, startAfter string, rows map[st
 	request := wire.SnapshotRead{
 		Snapshot: r.id, Prefix: []byte(r.prefix), StartAfter: []byte(startAfter), MaxRows: r.random.drawInt(1, 12), MaxBytes: math.MaxInt32,
 	}
-	if r.random.drawBool(30) {
+	if r.random.drawBool(30) && r.consumer == nil {
 		for _, key := range keys {
 			request.Keys, request.MaxRows = append(request.Keys, []byte(key)), len(keys)
 		}
@@ -135,7 +164,9 @@ func (r *snapshotReader) sendRead(shardIndex int, request wire.SnapshotRead, key
 			case reply.HasMore:
 				r.readPage(shardIndex, startAfter, rows)
 			default:
-				r.recordReads(keys, rows)
+				if r.recordReads(keys, rows); r.consumer != nil {
+					r.consumer.baseRows[shard] = rows
+				}
 				r.finishShard(shardIndex, driver)
 			}
 		})

@@ -31,6 +31,7 @@ func (w *world) startWorkload(endTime time.Duration) {
 	}
 	copy(keys[:workload.keyCount/2], slices.Sorted(maps.Keys(w.rows.versions))) // These are the rows of a restore.
 	w.startSnapshots(keys, endTime)
+	w.startConsumers(keys)
 	if workload.scanPercent > 0 { // A scan also reads the keys that are written later.
 		for _, key := range keys {
 			w.rows.addKey(key)

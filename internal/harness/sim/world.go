@@ -32,6 +32,7 @@ type world struct {
 	faults   *faultInjector
 	locks    *lockOracle
 	rows     *rowOracle
+	feeds    *feedOracle
 	costs    *costOracle
 	replicas *replicaOracle
 	// openAttempts have not learned their outcome.
@@ -75,6 +76,7 @@ func newWorld(p plan, random randomSource, options Options) *world {
 	w.cluster.Replicas, w.cluster.InitialReplicaCount = p.replicaCount, p.replicaCount
 	w.cluster.Detector = p.detector
 	w.cluster.Timers = p.timers
+	p.feed.setLimits(&w.cluster.Limits)
 	for index := range p.nodeCount {
 		id := model.NodeID(index + 1)
 		w.cluster.Nodes = append(w.cluster.Nodes, config.Node{ID: id})
@@ -85,6 +87,7 @@ func newWorld(p plan, random randomSource, options Options) *world {
 	w.faults = &faultInjector{world: w}
 	w.locks = newLockOracle(w)
 	w.rows = newRowOracle(w)
+	w.feeds = &feedOracle{world: w, timestamps: map[model.TxnID]model.Timestamp{}}
 	w.costs = &costOracle{world: w}
 	w.replicas = &replicaOracle{world: w, absenceTimes: map[model.ShardID]map[model.NodeID]time.Duration{}}
 	if options.Verify && p.mode != ModeUnreliable {
