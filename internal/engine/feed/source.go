@@ -198,7 +198,7 @@ func (c *scan) continueRead() {
 	isAtEnd, err := c.readSlice()
 	isPoll, elapsed := c.request.Interval > 0, c.source.Context.Now()-c.requestTime
 	switch {
-	case errors.Is(err, errNeedsCredit), c.page.NextBytes > 0:
+	case errors.Is(err, errNeedsCredit), c.page.NextBytes > 0, errors.Is(err, retention.ErrPending) && elapsed >= progressInterval:
 		c.sendPage(true)
 	case errors.Is(err, retention.ErrPending):
 		c.timer.Stop()

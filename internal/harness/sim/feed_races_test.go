@@ -260,3 +260,19 @@ func TestOpenPrepareOutlastsTheRetainedLog(t *testing.T) {
 		s.requireChangeCount(c, writeCount+1)
 	}, useShortLogs, func(w *world) { feedPlan{hasSmallLog: true}.setLimits(&w.cluster.Limits) })
 }
+
+// No page fills, and the whole scan takes much longer than the timeout of a read.
+func TestSlowScanWithoutChangesReportsItsProgress(t *testing.T) {
+	runScript(t, func(s *script) {
+		c := s.startConsumer("{0}other")
+		c.disconnect()
+		s.writeRows(1000)
+		s.plan.diskLatency *= 100
+		c.restart()
+		endFault := s.faults.trackFault("scripted", nil, func() {})
+		s.runFor(5 * time.Second)
+		require.NotZero(s.t, c.resolved)
+		s.plan.diskLatency /= 100
+		endFault()
+	}, useShortLogs)
+}
