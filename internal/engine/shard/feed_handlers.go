@@ -11,7 +11,7 @@ func init() {
 	setTableHandler(func(t *table, message *wire.Promise) { t.feed.handlePromise(message) })
 
 	setApplier(func(r *replica, _ stored.Kind, _ model.TxnID, body []byte) error {
-		r.state.feedExpiry = decodeBody(r.buffers, body, new(stored.TimestampBody)).Timestamp
+		decodeBody(r.buffers, body, &r.state.feed)
 		return nil
 	}, stored.EnableFeed)
 	// Only the readers of the log use these commands.

@@ -15,8 +15,8 @@ const (
 	feedInterval = 500 * time.Millisecond
 	// feedReaderTimeout is how long heartbeats and promise queries continue after the last read.
 	feedReaderTimeout = 5 * time.Second
-	// A renewal lasts 1/feedRenewalDivisor longer than the retention, so that only few reads need one.
-	feedRenewalDivisor = 16
+	// Without reads, the leader logs the remaining time once per feedCountdownInterval, so that leader changes do not restart it.
+	feedCountdownInterval = time.Minute
 	// A reader scans the log from its oldest open prepare. The prepares are restated once that distance exceeds both minRestatementDistance
 	// and restatementFactor times their size, and at the latest at 1/retainedWindowDivisor of the retained bytes.
 	minRestatementDistance = 1 << 20
@@ -35,30 +35,31 @@ type feedKeeper struct {
 	canPropose func() bool
 
 	timer *timers.Timer
-	// proposedExpiry is replicatedState.feedExpiry at the end of the proposed log.
-	proposedExpiry model.Timestamp
-	readerDeadline time.Duration
+	// proposedRemaining is that of the last proposed stored.EnableFeed. The feed ends at expiry, unless a read postpones that.
+	proposedRemaining      time.Duration
+	expiry, readerDeadline time.Duration
 	// prepareOffsets has the prepares that the last tick found open. Each was last stated before that proposer.getNextOffset.
 	prepareOffsets map[model.TxnID]int
 }
 
 // isFeedEnabled depends only on the applied log.
-func (s *replicatedState) isFeedEnabled() bool { return s.clockBound < s.feedExpiry }
+func (s *replicatedState) isFeedEnabled() bool { return s.feed.Remaining > 0 }
 
 // noteFeedReader renews the feed and keeps its resolved timestamp advancing, if this replica leads.
 func (r *replica) noteFeedReader() {
 	if r.hasLeasedTable() {
-		k := r.table.feed
-		k.readerDeadline = r.context.Now() + feedReaderTimeout
-		if k.proposedExpiry < r.context.NextTimestamp()+model.Timestamp(r.cluster.Limits.ChangeRetention) {
-			k.proposeRenewal(model.TxnID{})
+		k, retention := r.table.feed, r.cluster.Limits.ChangeRetention
+		k.readerDeadline, k.expiry = r.context.Now()+feedReaderTimeout, r.context.Now()+retention
+		if k.proposedRemaining != retention {
+			k.proposeRemaining(model.TxnID{}, retention)
 		}
 	}
 }
 
 // start continues the feed of an earlier table. The age of its prepares is unknown, so the first tick restates them.
 func (k *feedKeeper) start() {
-	if k.proposedExpiry = k.state.feedExpiry; k.state.isFeedEnabled() {
+	if k.proposedRemaining = k.state.feed.Remaining; k.state.isFeedEnabled() {
+		k.expiry = k.env.context.Now() + min(k.proposedRemaining, k.env.cluster.Limits.ChangeRetention)
 		k.prepareOffsets = map[model.TxnID]int{}
 		for txn := range k.state.prepared.Keys {
 			k.prepareOffsets[txn] = -int(k.env.cluster.GetMinChangeLogBytes())
@@ -67,10 +68,10 @@ func (k *feedKeeper) start() {
 	}
 }
 
-func (k *feedKeeper) proposeRenewal(snapshot model.TxnID) {
-	retention := k.env.cluster.Limits.ChangeRetention
-	k.proposedExpiry = k.env.context.NextTimestamp() + model.Timestamp(retention+retention/feedRenewalDivisor)
-	k.proposer.propose(stored.EnableFeed, snapshot, &stored.TimestampBody{Timestamp: k.proposedExpiry})
+// proposeRemaining gives the command the ID of snapshot, if it begins a cut.
+func (k *feedKeeper) proposeRemaining(snapshot model.TxnID, remaining time.Duration) {
+	k.proposedRemaining, k.expiry = remaining, k.env.context.Now()+remaining
+	k.proposer.propose(stored.EnableFeed, snapshot, &stored.FeedBody{Remaining: remaining})
 	k.scheduleTick()
 }
 
@@ -81,7 +82,7 @@ func (k *feedKeeper) proposeCut(snapshot model.TxnID, cut *stored.Cut) {
 	if seededbug.IsActive(seededbug.RestateAppliedPrepares) {
 		clear(prepares.changes)
 	}
-	k.proposeRenewal(snapshot)
+	k.proposeRemaining(snapshot, k.env.cluster.Limits.ChangeRetention)
 	if !seededbug.IsActive(seededbug.NoRestatement) {
 		k.restatePrepares(prepares, prepares.listTxns())
 	}
@@ -108,24 +109,27 @@ func (k *feedKeeper) scheduleTick() {
 }
 
 func (k *feedKeeper) runTick() {
-	if !k.env.isCurrent || k.state.clockBound >= k.proposedExpiry {
+	if !k.env.isCurrent || k.proposedRemaining == 0 {
 		k.prepareOffsets = nil
 		return
 	}
 	if k.scheduleTick(); !k.canPropose() {
 		return
 	}
+	if remaining := max(k.expiry-k.env.context.Now(), 0); remaining == 0 || k.proposedRemaining-remaining >= feedCountdownInterval {
+		k.proposeRemaining(model.TxnID{}, remaining)
+	}
 	prepares := k.collectPrepares()
 	oldTxns := k.trackPrepares(prepares)
 	k.restateDistantPrepares(prepares, oldTxns)
-	hasReader := k.env.context.Now() < k.readerDeadline
-	if hasReader && !seededbug.IsActive(seededbug.NoPromise) {
+	if k.env.context.Now() >= k.readerDeadline {
+		return
+	}
+	if !seededbug.IsActive(seededbug.NoPromise) {
 		k.sendPromiseQueries(prepares, oldTxns)
 	}
-	// Only an entry can show the expiry to the followers.
-	now := k.env.context.NextTimestamp()
-	if (hasReader || now >= k.proposedExpiry) && k.isLogIdle() && !seededbug.IsActive(seededbug.NoFeedHeartbeat) {
-		k.proposer.propose(stored.AdvanceClock, model.TxnID{Sequence: uint64(now)}, nil)
+	if k.isLogIdle() && !seededbug.IsActive(seededbug.NoFeedHeartbeat) {
+		k.proposer.propose(stored.AdvanceClock, model.TxnID{Sequence: uint64(k.env.context.NextTimestamp())}, nil)
 	}
 }
 

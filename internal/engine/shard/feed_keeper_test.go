@@ -2,6 +2,7 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,20 +25,20 @@ func (h *protocolHarness) takeProposedKinds() (kinds []stored.Kind) {
 	return kinds
 }
 
-func TestFeedLastsForItsRetentionAfterTheLastRead(t *testing.T) {
+func TestRetentionOfAFeedSpansLeadersAndIgnoresTheWallClock(t *testing.T) {
 	h := newProtocolHarness(t)
+	h.replica.cluster.Limits.ChangeRetention = 10 * feedCountdownInterval
 	h.replica.noteFeedReader()
 	require.Equal(t, []stored.Kind{stored.EnableFeed}, h.takeProposedKinds())
 	h.replica.noteFeedReader()
 	require.Empty(t, h.takeProposedKinds())
 
-	h.loseLeader()
-	require.NoError(t, h.replica.RestoreState(h.replica.SaveState()))
-	retention := h.replica.cluster.Limits.ChangeRetention
-	for _, isEnabled := range []bool{true, false} {
-		h.advanceTime(retention * 3 / 4)
-		h.replica.table.feed.canPropose = func() bool { return true } // The lease of fakeGroup is shorter than the retention.
-		h.advanceTime(feedInterval)
+	context := h.replica.context
+	context.SetTime(context.Now(), context.WallTime()+int64(365*24*time.Hour))
+	for _, isEnabled := range []bool{true, true, true, false} {
+		require.NoError(t, h.replica.RestoreState(h.replica.SaveState()))
+		h.loseLeader()
+		h.advanceTime(3 * feedCountdownInterval)
 		h.applyProposals()
 		require.Equal(t, isEnabled, h.replica.state.isFeedEnabled())
 	}

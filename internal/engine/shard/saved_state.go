@@ -50,7 +50,7 @@ func (r *replica) SaveState() []byte {
 		batch = r.buffers.appendClockBound(batch, r.state.clockBound)
 	}
 	if r.state.isFeedEnabled() {
-		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.EnableFeed, model.TxnID{}, &stored.TimestampBody{Timestamp: r.state.feedExpiry})
+		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.EnableFeed, model.TxnID{}, &r.state.feed)
 	}
 	if r.state.longestLease != 0 {
 		batch = stored.AppendCommand(batch, &r.buffers.codec, stored.SetLease, model.TxnID{}, &stored.LeaseBody{Lease: r.state.longestLease})

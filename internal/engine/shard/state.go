@@ -46,8 +46,7 @@ type replicatedState struct {
 	// Timestamps back, and give a reader a lock point before that of the commit that it read.
 	clockBound model.Timestamp
 	next       nextVersionState
-	// feedExpiry is the clockBound at which the change feed ends, or 0 if none has begun.
-	feedExpiry model.Timestamp
+	feed       stored.FeedBody
 	// longestLease is the highest timers.lease of a leader whose table may still serve, or whose pins may still last.
 	longestLease time.Duration
 	// leaseExtension is how much longer than its Raft lease a table may serve; see leaseExtender.

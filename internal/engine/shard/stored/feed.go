@@ -1,6 +1,8 @@
 package stored
 
 import (
+	"time"
+
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -10,7 +12,7 @@ import (
 // The cut of a snapshot with a cursor is a sequence of entries without a commit: EnableFeed, a RestatePrepare for each open
 // prepare, and CutSnapshot. So the first CutSnapshot from the start of that sequence is the cursor's own.
 const (
-	// EnableFeed (TimestampBody) has every replica retain its log until the clock bound reaches the timestamp. It also occurs in saved states.
+	// EnableFeed (FeedBody) has every replica retain its log, unless it has no remaining time. It also occurs in saved states.
 	EnableFeed Kind = 180
 	// RaisePrepare (TimestampBody) says that the commit timestamp of an open prepare will exceed the timestamp.
 	RaisePrepare Kind = 181
@@ -18,7 +20,16 @@ const (
 	RestatePrepare Kind = 182
 )
 
-// TimestampBody is the body of EnableFeed and RaisePrepare.
+// FeedBody is the body of EnableFeed.
+type FeedBody struct {
+	// Remaining is how long a later leader continues the feed without a read, on its monotonic clock.
+	Remaining time.Duration
+}
+
+// Code implements codec.Value.
+func (b *FeedBody) Code(c *codec.Codec) { codec.Fixed64(c, &b.Remaining) }
+
+// TimestampBody is the body of RaisePrepare.
 type TimestampBody struct{ Timestamp model.Timestamp }
 
 // Code implements codec.Value.
