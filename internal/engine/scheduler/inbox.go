@@ -127,6 +127,9 @@ func (b *Inbox) AddCallback(class Class, callback func(), now time.Duration) {
 	b.batches[class].inputs = append(b.batches[class].inputs, input{callback: callback, arrivalTime: now})
 }
 
+// HasInput reports whether class has some input.
+func (b *Inbox) HasInput(class Class) bool { return len(b.batches[class].inputs) > 0 }
+
 // HasUrgentInput reports whether some input should not wait for the next round.
 func (b *Inbox) HasUrgentInput() bool {
 	return len(b.batches[ClassControl].inputs) > 0 || b.HasUrgentMessage()

@@ -16,7 +16,7 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// maxFlushInterval is how long loops leave their frames and replies to a loop that is still running.
+// maxFlushInterval is how long loops leave their frames and replies to a loop that is still running, beyond the interval between two ticks.
 // Urgent frames do not wait for it. See journal/peak-latency.md.
 const maxFlushInterval = time.Millisecond
 
@@ -105,7 +105,7 @@ func (g *Group) HandleReset(peer model.NodeID) {
 // finishIteration flushes the network unless another loop is about to, so that
 // overlapping iterations share one write per peer and client. A loop that runs alone never waits.
 func (g *Group) finishIteration(now time.Duration) {
-	if g.runningLoops.Add(-1) == 0 || now-time.Duration(g.lastFlush.Load()) > maxFlushInterval {
+	if g.runningLoops.Add(-1) == 0 || now-time.Duration(g.lastFlush.Load()) > maxFlushInterval+g.pacer.getInterval() {
 		g.lastFlush.Store(int64(now))
 		g.network.Flush()
 		g.runFlushCallbacks()

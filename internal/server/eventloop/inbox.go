@@ -20,22 +20,23 @@ type inbox struct {
 	hasSpace   sync.Cond
 	queued     *scheduler.Inbox // nil once closed
 	isSleeping bool
-	// pauseTimer is running while isPausing.
-	isPausing  bool
-	pauseTimer *time.Timer
+	// While isWaitingForTick, tickTimer is running, and only condition or hasAwaitedCallback cause a value of wakeUp.
+	isWaitingForTick, hasAwaitedCallback bool
+	condition                            wakeUpCondition
+	tickTimer                            *time.Timer
 }
 
 func newInbox(queued *scheduler.Inbox) *inbox {
-	box := &inbox{wakeUp: wakeup.NewSignal(), queued: queued}
-	box.pauseTimer = time.AfterFunc(time.Hour, box.wakeUp.Notify)
-	box.pauseTimer.Stop()
+	box := &inbox{wakeUp: wakeup.NewSignal(), queued: queued, tickTimer: time.NewTimer(0)}
+	box.tickTimer.Stop()
 	box.hasSpace.L = &box.mutex
 	return box
 }
 
 // pushCallback never blocks: each caller bounds its own outstanding callbacks.
-func (b *inbox) pushCallback(class scheduler.Class, callback func()) {
+func (b *inbox) pushCallback(class scheduler.Class, callback func(), isAwaited bool) {
 	b.mutex.Lock()
+	b.hasAwaitedCallback = b.hasAwaitedCallback || isAwaited
 	if b.queued != nil {
 		b.queued.AddCallback(class, callback, readQueueClock())
 	}
@@ -61,8 +62,8 @@ func (b *inbox) unlockAndWake() {
 	if b.queued != nil && b.queued.HasUrgentInput() {
 		b.hasUrgentInput.Store(true)
 	}
-	shouldWake := b.isSleeping || b.isPausing && b.queued != nil && b.queued.HasUrgentMessage()
-	b.isSleeping, b.isPausing = false, b.isPausing && !shouldWake
+	shouldWake := b.isSleeping || b.isWaitingForTick && b.isConditionMet()
+	b.isSleeping, b.isWaitingForTick = false, b.isWaitingForTick && !shouldWake
 	b.mutex.Unlock()
 	if shouldWake {
 		b.wakeUp.Notify()
@@ -73,7 +74,7 @@ func (b *inbox) moveInputTo(target *scheduler.Scheduler) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.hasUrgentInput.Store(false)
-	b.isSleeping, b.isPausing = false, false
+	b.isSleeping, b.isWaitingForTick, b.hasAwaitedCallback = false, false, false
 	if b.queued != nil {
 		target.TakeInput(b.queued)
 		b.hasSpace.Broadcast()
@@ -88,16 +89,28 @@ func (b *inbox) beginSleep() bool {
 	return b.isSleeping
 }
 
-// waitForUrgentMessage returns after timeout at the latest. It may consume a value of wakeUp, so an iteration must follow.
-func (b *inbox) waitForUrgentMessage(timeout time.Duration) {
+// isConditionMet requires that the caller holds mutex.
+func (b *inbox) isConditionMet() bool {
+	return b.hasAwaitedCallback || b.queued != nil && b.condition.isMet(b.queued)
+}
+
+// waitForCondition returns false after timeout. It may consume a value of wakeUp, so an iteration must follow.
+func (b *inbox) waitForCondition(condition wakeUpCondition, timeout time.Duration) (isWoken bool) {
 	b.mutex.Lock()
-	isPausing := b.queued != nil && !b.queued.HasUrgentMessage()
-	b.isPausing = isPausing
+	b.condition = condition
+	isMet := b.isConditionMet()
+	b.isWaitingForTick = !isMet
 	b.mutex.Unlock()
-	if isPausing {
-		b.pauseTimer.Reset(timeout)
-		<-b.wakeUp
-		b.pauseTimer.Stop()
+	if isMet {
+		return true
+	}
+	b.tickTimer.Reset(timeout)
+	select {
+	case <-b.wakeUp:
+		b.tickTimer.Stop()
+		return true
+	case <-b.tickTimer.C:
+		return false
 	}
 }
 

@@ -32,8 +32,8 @@ type Loop struct {
 	inbox      *inbox
 	stats      Stats
 	heartbeats sharedRepeater
-	// iterationStart and holderCallDeadline are times of readQueueClock.
-	iterationStart, holderCallDeadline time.Duration
+	// These are times of readQueueClock. tickTime is the start of the last runIteration.
+	tickTime, holderCallDeadline, syncDeadline time.Duration
 }
 
 func newLoop(group *Group, index, loopCount int, cluster *config.Cluster) *Loop {
@@ -45,7 +45,8 @@ func newLoop(group *Group, index, loopCount int, cluster *config.Cluster) *Loop 
 		Random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:      group.logger,
 	}}
-	l.Context.RunInBackground, l.holderCallDeadline = l.runInBackground, readQueueClock()
+	l.Context.RunInBackground = l.runInBackground
+	l.holderCallDeadline, l.syncDeadline = readQueueClock(), readQueueClock()
 	l.heartbeats.repeater = scheduler.NewHeartbeatRepeater(cluster.Timers)
 	driver{l}.UpdateTime()
 	return l
@@ -56,13 +57,22 @@ func (l *Loop) setMachine(machine StateMachine) {
 }
 
 // Post runs callback on the loop, after all earlier frames and calls of Post. It never blocks.
-func (l *Loop) Post(callback func()) { l.inbox.pushCallback(scheduler.ClassMessage, callback) }
+func (l *Loop) Post(callback func()) { l.inbox.pushCallback(scheduler.ClassMessage, callback, false) }
 
 // PostClientInput is Post with a queue of its own, so that a backlog of calls does not delay probes and Raft messages.
-func (l *Loop) PostClientInput(callback func()) { l.inbox.pushCallback(scheduler.ClassCall, callback) }
+func (l *Loop) PostClientInput(callback func()) {
+	l.inbox.pushCallback(scheduler.ClassCall, callback, false)
+}
 
 // PostUrgent is Post for a short callback that overtakes all other input.
-func (l *Loop) PostUrgent(callback func()) { l.inbox.pushCallback(scheduler.ClassControl, callback) }
+func (l *Loop) PostUrgent(callback func()) {
+	l.inbox.pushCallback(scheduler.ClassControl, callback, false)
+}
+
+// PostAwaited is PostUrgent for a callback that the resolution of a cycle waits for. It does not wait for a tick.
+func (l *Loop) PostAwaited(callback func()) {
+	l.inbox.pushCallback(scheduler.ClassControl, callback, true)
+}
 
 func (l *Loop) runInBackground(work, done func()) {
 	go func() {
@@ -113,8 +123,8 @@ func (l *Loop) run() {
 
 // waitForWork sleeps until an input arrives or a timer is due. It returns false once the group stops.
 func (l *Loop) waitForWork(timer *wakeUpTimer) bool {
-	if delay := l.group.pacer.computeDelay(l.iterationStart); delay > 0 && l.iterationStart >= l.holderCallDeadline && !l.scheduler.HasWork() {
-		l.inbox.waitForUrgentMessage(delay)
+	if interval := l.group.pacer.getInterval(); interval > 0 && !l.scheduler.HasWork() {
+		l.waitForTick(interval)
 		l.paceIteration()
 	} else if l.beginSleep() {
 		timer.setDeadline(l.scheduler.GetNextDeadline())
@@ -135,12 +145,25 @@ func (l *Loop) beginSleep() bool { return !l.scheduler.HasWork() && l.inbox.begi
 
 func (l *Loop) runIteration() {
 	l.group.runningLoops.Add(1)
-	l.iterationStart = readQueueClock()
+	l.tickTime = readQueueClock()
+	end := l.runScheduler()
+	l.group.finishIteration(end)
+	l.addBusyTime(end)
+}
+
+// runScheduler is an iteration without the flush of the network. It returns its end.
+func (l *Loop) runScheduler() time.Duration {
+	start := readQueueClock()
 	l.scheduler.RunIteration()
-	l.group.finishIteration(readQueueClock())
 	l.stats.Iterations++
+	return l.addBusyTime(start)
+}
+
+// addBusyTime counts the time from start until now, which it returns.
+func (l *Loop) addBusyTime(start time.Duration) time.Duration {
 	end := readQueueClock()
-	l.Context.BusyTime += end - l.iterationStart
-	l.group.pacer.busyTime.Add(int64(end - l.iterationStart))
+	l.Context.BusyTime += end - start
+	l.group.pacer.busyTime.Add(int64(end - start))
 	l.heartbeats.iterationEnd.Store(int64(end))
+	return end
 }

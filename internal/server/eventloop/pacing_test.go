@@ -32,63 +32,92 @@ func TestNetworkQueueDelayPacesIterationsAndCountsAsQueueDelay(t *testing.T) {
 	})
 }
 
-func TestBusyIntervalFollowsTheMeanUtilization(t *testing.T) {
+func TestTickIntervalFollowsTheMeanUtilization(t *testing.T) {
 	const loopCount, period = 4, 100 * time.Millisecond
 	var pacer busyPacer
 	for _, step := range []struct {
 		busyLoopCount    float64
 		expectedInterval time.Duration
-	}{{1, 0}, {3.6, maxBusyInterval}, {2.9, maxBusyInterval / 2}, {2.4, 0}} {
+	}{{1, 0}, {2.7, maxTickInterval}, {2.4, maxTickInterval / 2}, {2.1, 0}} {
 		for range 30 {
 			pacer.busyTime.Add(int64(step.busyLoopCount * float64(period)))
 			pacer.updateInterval(pacer.sampleTime+period, loopCount)
 		}
-		require.InDelta(t, int64(step.expectedInterval), pacer.interval.Load(), float64(maxBusyInterval/100))
+		require.InDelta(t, int64(step.expectedInterval), pacer.interval.Load(), float64(maxTickInterval/100))
 	}
 }
 
-func TestOnlyAnUrgentMessageEndsTheBusyInterval(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const arrivalDelay = maxBusyInterval / 4
-		group, _, _ := newManualGroup(1)
-		group.pacer.interval.Store(int64(maxBusyInterval))
-		loop := group.Loops[0]
-		measureWait := func(addInput func()) time.Duration {
-			loop.runIteration()
-			time.AfterFunc(arrivalDelay, addInput)
-			loop.waitForWork(nil)
-			return readQueueClock() - loop.iterationStart
-		}
-		require.Equal(t, maxBusyInterval, measureWait(func() { loop.PostUrgent(func() {}) }))
-		frame := wire.AppendEnvelope(makeFrame(0, ""), new(codec.Codec), 0, 0, &wire.IntentAck{})
-		require.Equal(t, arrivalDelay, measureWait(func() { group.HandleFrame(peerNode, frame) }))
+// startPacedGroup returns at a tick, after the loops have run its iterations. The test goroutine may inspect the results only after synctest.Wait.
+func startPacedGroup(t *testing.T, loopCount int) (*Group, *recorder) {
+	group, _, network := newManualGroup(loopCount)
+	group.pacer.interval.Store(int64(maxTickInterval))
+	for _, loop := range group.Loops {
+		group.goroutines.Go(loop.run)
+		time.Sleep(maxTickInterval / 7) // The loops start in different phases.
+	}
+	t.Cleanup(group.Stop)
+	waitForNextTick()
+	return group, network
+}
 
-		loop.runIteration()
-		group.HandleFrame(localNode, makeFrame(0, "to the same loop", 0))
-		loop.waitForWork(nil)
-		require.Equal(t, loop.iterationStart, readQueueClock())
+func waitForNextTick() {
+	time.Sleep(maxTickInterval - (readQueueClock()%maxTickInterval+maxTickInterval)%maxTickInterval)
+	synctest.Wait()
+}
+
+// measureCallbackDelay posts a callback a quarter of an interval after the next tick.
+func measureCallbackDelay(post func(callback func())) time.Duration {
+	waitForNextTick()
+	time.Sleep(maxTickInterval / 4)
+	start, delay := readQueueClock(), make(chan time.Duration, 1)
+	post(func() { delay <- readQueueClock() - start })
+	defer synctest.Wait()
+	return <-delay
+}
+
+func TestAllLoopsRunTheirInputAtTheSameTick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group, _ := startPacedGroup(t, 3)
+		for _, loop := range group.Loops {
+			for _, post := range []func(func()){loop.Post, loop.PostClientInput, loop.PostUrgent} {
+				require.Equal(t, maxTickInterval*3/4, measureCallbackDelay(post))
+			}
+		}
 	})
 }
 
-func TestHolderOfAContendedRowSuspendsTheBusyInterval(t *testing.T) {
+func TestUrgentInputRunsBetweenTicksWithoutAFlush(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const arrivalDelay = maxBusyInterval / 4
-		group, _, _ := newManualGroup(1)
-		group.pacer.interval.Store(int64(maxBusyInterval))
+		group, network := startPacedGroup(t, 1)
+		loop, frame := group.Loops[0], wire.AppendEnvelope(makeFrame(0, ""), new(codec.Codec), 0, 0, &wire.IntentAck{})
+		for name, post := range map[string]func(func()){
+			"awaited callback":    loop.PostAwaited,
+			"urgent message":      func(callback func()) { loop.Post(callback); group.HandleFrame(peerNode, frame) },
+			"message to the loop": func(callback func()) { loop.Post(callback); group.HandleFrame(localNode, makeFrame(0, "own", 0)) },
+		} {
+			flushCount := network.flushCount.Load()
+			require.Zero(t, measureCallbackDelay(post), name)
+			require.Equal(t, flushCount+1, network.flushCount.Load(), name)
+		}
+	})
+}
+
+func TestExpectedInputWaitsForNoTickUntilItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group, _ := startPacedGroup(t, 1)
 		loop := group.Loops[0]
-		timer := newWakeUpTimer(loop.inbox.wakeUp)
-		defer timer.timer.Stop()
-		measureWait := func() time.Duration {
-			time.AfterFunc(arrivalDelay, func() { loop.PostUrgent(func() {}) })
-			loop.waitForWork(timer)
-			defer loop.runIteration()
-			return readQueueClock() - loop.iterationStart
+		postCallAndReply := func(reply func()) { loop.PostClientInput(func() { loop.AfterFlush(reply) }) }
+		for name, test := range map[string]struct {
+			expectInput              func()
+			postExpected, postOthers func(func())
+		}{
+			"holder's call": {loop.ExpectHolderCall, postCallAndReply, loop.PostUrgent},
+			"sync":          {loop.ExpectSync, loop.PostUrgent, postCallAndReply},
+		} {
+			loop.Post(test.expectInput)
+			require.Zero(t, measureCallbackDelay(test.postExpected), name)
+			require.Equal(t, maxTickInterval*3/4, measureCallbackDelay(test.postOthers), name)
+			require.Equal(t, maxTickInterval*3/4, measureCallbackDelay(test.postExpected), name)
 		}
-		loop.runIteration()
-		loop.ExpectHolderCall()
-		for range holderCallTimeout / arrivalDelay {
-			require.Equal(t, arrivalDelay, measureWait())
-		}
-		require.Equal(t, maxBusyInterval, measureWait())
 	})
 }

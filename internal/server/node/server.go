@@ -137,12 +137,12 @@ func (s *server) createEngines() (err error) {
 		if created.Engine, err = engine.New(engine.Options{
 			Context:       loop.Context,
 			Cluster:       &created.cluster,
-			Log:           s.raftLog.NewHandle(loop.PostUrgent),
+			Log:           loopLog{s.raftLog.NewHandle(loop.PostUrgent), loop},
 			Store:         s.rows.NewHandle(loop.Post),
 			RetainedLogs:  s.retained.NewHandle(loop.Post),
 			Registry:      s.registry,
 			History:       &s.history,
-			Events:        s.events.NewSink(index, loop.PostUrgent),
+			Events:        s.events.NewSink(index, loop.PostAwaited),
 			OnClusterTime: s.clockGate.markLoopReady,
 
 			WriteScratchFile: func(byteCount int, done func()) { s.writeScratchFile(loop, byteCount, done) },
