@@ -1,10 +1,8 @@
 # A change feed, and restore to a point in time
 
-**Status.** Designed and model-checked, and not built. No figure here is a measurement of a feed.
-
 **Problem.** An outbox with a timestamp cursor missed 3-5% of its events in a trial, because a commit can become visible after one with a later time. A bad deployment
-loses everything since the last backup. Both need each committed change once, each row's changes in order, and a way to tell when transactions are whole. No commit has a timestamp
-today, and the shards' logs have no common order. The targets at peak are a p99 of 2 s for under 10% more CPU, and under 1% without a consumer.
+loses everything since the last backup. Both need each committed change once, each row's changes in order, and a way to tell when transactions are whole. No commit had a timestamp,
+and the shards' logs have no common order. The targets at peak are a p99 of 2 s for under 10% more CPU, and under 1% without a consumer.
 
 ## Design
 
@@ -69,7 +67,7 @@ Two existing rules become part of the feed's safety:
 | A feed file per shard, written when an entry is applied | Whole changes, so one index per position | A second format and its recovery, and encoding on every replica. It must be synced before each checkpoint, and a rebuilt replica lacks it too. |
 | Changes as rows of the store | Rebuilds copy them | Every write is compacted twice, and needs a deletion. |
 
-Cursors are anonymous, so no consumer has a hold of its own. The cut of a feed's snapshot *enables* the shard's feed, in replicated state, and readers renew that. It ends one retention period after the last renewal.
+Cursors are anonymous, so no consumer has a hold of its own. The cut of a feed's snapshot *enables* the shard's feed, in replicated state, and each read of its leader renews that. It ends one retention period after the last read.
 Meanwhile every replica has `retention.Hold{Index: 0, MaxBytes: limit}`, which is a rolling window. The node's limit on retained logs still applies, so a stopped consumer fills no disk.
 
 ### The cursor
@@ -84,7 +82,8 @@ A cursor has a version, the history ID, the shard count, a hash of the prefix, a
 `LossTerm`, and whether the snapshot's seal is still ahead. Each response has one cursor, and the resolved timestamp of all its shards. A consumer that stores the cursor together with its effects gets each change once.
 It must also store the changes above the resolved timestamp, if it waits for whole transactions. A restarted reader can report a lower resolved timestamp; the consumer keeps the maximum.
 
-A feed without a cursor begins with a cut that nobody reads. A prepare that is open for a quarter of the window is restated, so that it does not invalidate current cursors.
+A feed without a cursor begins with a cut that nobody reads. The leader restates its long prepares once the log has grown by 1 MiB and by 16 times their size,
+and at the latest after a quarter of the window. So they neither invalidate current cursors nor lengthen a scan.
 A restated prepare has the floor 0 until its next promise, so replicas store no floor.
 
 ## Faults and limits
@@ -95,8 +94,8 @@ A restated prepare has the floor 0 until its next promise, so replicas store no 
 | Rebuild or repair | The new replica lacks the entries before its copy, so the reader tries the others. A cursor that is older than the copies of all replicas expires. |
 | Beyond the window, or a damaged retained file | Once every replica has refused: an error that names the shard. If one is unreachable: `UNAVAILABLE`. Never a gap (`SKIP_MISSING_ENTRIES`). |
 | `recover` without a loss | The cursor continues. |
-| `recover` with a loss | Every earlier cursor of that shard is refused, and an archive ends at its last resolved timestamp. A decision from `answerAfterLoss` has no timestamp, so a feed's cut waits for prepares from before the loss. |
-| Upgrade | The same wait applies to prepares from before the cluster version. |
+| `recover` with a loss | Every earlier cursor of that shard is refused, and an archive ends at its last resolved timestamp. A decision from `answerAfterLoss` has no timestamp, but every later snapshot includes its transaction. |
+| Upgrade | The same holds for a decision of an earlier release. All nodes of cluster version 8 write timestamps, so nothing is gated. |
 | A restore into the cluster | Its rows are not commits, so it refuses earlier cursors. |
 | A snapshot of one tag | With a cursor it must not use `openAtOnce`, whose cut can be lost with its leader. |
 | A primary without a quorum | Its participants resolve nothing more. Their changes still flow. |
@@ -106,13 +105,45 @@ A restated prepare has the floor 0 until its next promise, so replicas store no 
 An archive is a backup with its cursor and the highest bound of its seals, followed by numbered files of responses. Each file has its first and last cursor, its last resolved timestamp and a checksum, so a gap has a name.
 A restore filters every change, because timestamps do not ascend within a shard (`STOP_AT_LATER_CHANGE`), or even within a row of increments (`RESTORE_TAKES_SUM`).
 
-## Estimated cost
+## Cost without a consumer
 
-| State | Added work | Estimate |
+`BenchmarkCommit` has only the engines, which are about a sixth of a node's CPU per commit. The commits before and after 4b1ebba and 0bf6d18 shared one core, three times, with 300,000 commits each.
+
+| Load | CPU per commit before | Change in each run | The new functions in a profile |
+|---|---|---|---|
+| One shard, cached | 11.8 to 13.8 µs | +0.5%, +0.5%, 0% | No sample in 15 s |
+| Two shards, cached | 21.0 to 23.4 µs | +1.4%, -0.1%, +0.6% | 0.6% |
+| 400 shards, saturated | 28.1 to 33.3 µs | +6.0%, -4.5%, +1.2%, which is noise | 0.4% |
+
+No load has more allocations or messages. The largest part is `FindClockBound`, which walks the command headers of each entry once more. Reading only the last 17 bytes would be cheaper,
+but an entry that does not end with its bound could then be misread from a user's bytes. The estimate was 0.2 µs per commit, and the profiles show about 0.13 µs.
+
+An enabled feed whose consumer has stopped cost 1.9%, 2.3% and 1.7% of the nodes' CPU at ce38c87: three nodes, 40 shards and 10,000 transactions a second, for three times 60 s, beside a cluster without a feed on the same six cores.
+That misses the 1%, until the retention ends. The entries then also stayed in the Raft log, which had 312 MB instead of 96 MB.
+
+## What the implementation changed
+
+| The design | What was wrong | Now |
 |---|---|---|
-| No feed enabled | Read the bound from the end of an entry. For each participant, code 8 bytes in a message, a stored decision and a command. No entry, message, timer or sync. | Under 0.2 µs of about 170 µs per commit, or 0.1%. `CommitPrepared` gains a body, which must not allocate. |
-| Enabled, consumer stopped | Every replica writes each entry a second time, until the feed ends. | [A third more disk bytes](retained-log.md). Its CPU may exceed 1%, and must be measured. |
-| A consumer | One replica decodes each entry again, and sends it through a gateway. Up to 800 heartbeat entries a second on 400 idle shards. | Unknown. A heartbeat and a promise add up to 1 s of the 2 s. |
+| A cut waits for prepares from before an upgrade or a loss, whose decisions have no timestamp. | Such a transaction has committed before the cut, so the snapshot includes it, and the reader never needs its timestamp. | No wait. A script cuts while that decision is withheld. Three upgrades of killed release clusters each started a feed at once. |
+| One entry has the cut and its restatements. | Open prepares can exceed any entry. | A run of entries without a commit. The cursor's cut is the first from its scan index, so it needs no mark. |
+| The feed ends when the clock bound reaches a replicated expiry. | Built first. In 2 of 1,838 runs a single node's wall clock stepped months ahead, and ended the feed of a current consumer. | The leader counts down on its monotonic clock, and logs the remaining time once a minute. Leader changes do not restart it, and downtime does not count. |
+| Restatements use the lock table's prepares. | Not built: the table's phases only approximate the proposed log. | The leader replays its unapplied entries over the applied prepares. The applied ones alone stop the resolved timestamp forever (`restate-applied-prepares`). |
+
+## Simulation
+
+35% of the random runs have up to eight consumers, which start from snapshots, restart from their cursors on any node, discard batches and pause. The oracle reads no log. It takes each row's writes
+from the serial order of the clients' transactions, so it shares no logic with the reader. [simulation.md](../docs/simulation.md#the-oracle) lists its checks.
+
+The first 2,835 runs with consumers found no wrong, missing or repeated change, and two bugs of progress. One is the wall clock above. In the other, a scan of a narrow prefix tested its time limit only
+between entries in memory. On a slow disk it never answered before the reader's timeout, on any replica, and each attempt began again.
+After both fixes, 3,030 runs of other seeds had no finding, 864 of them with recoveries and 119 with a sparse backbone.
+
+Fifteen seeded bugs are caught, ten of them only with a script in the tests. Random runs seldom have a prepare that lasts a second, or a page that ends between a cut and its seal.
+The tests catch three as a refused cursor, because the reader notices the missing prepare itself: `single-index`, `no-restatement` and `ignore-recovery`.
+`SKIP_AFTER_SEAL` has no seeded bug and no script, because the reader drops the included IDs together with its cut. `UNCOVERED_VOTE` and `VOTE_BEFORE_ENTRY` have only the older `early-read-only-vote`, which breaks P5 too.
+
+Not covered: a primary that has promised a bound, loses that entry in a recovery, and then commits with a clock that is still behind it. That needs a recovery within the 5 s by which clocks may differ.
 
 ## Models
 

@@ -1,4 +1,4 @@
-/* Commit and resolved timestamps of two transactions on three shards, each with one row. No code implements this: see journal/change-feed.md.
+/* Commit and resolved timestamps of two transactions on three shards, each with one row. See journal/change-feed.md.
  * A transaction adds BIT(txn) to each row that it writes, so a value is the set of its writers.
  * A clock rises only as far as a rule forces it, except for JUMPS jumps. A delegated commit is one that is staged directly after its last grant.
  *

@@ -1,4 +1,4 @@
-/* A consumer that copies one counter from a snapshot and a shard's committed log. No code implements this: see journal/change-feed.md.
+/* A consumer that copies one counter from a snapshot and a shard's committed log. See journal/change-feed.md.
  * Transaction txn increments the counter by BIT(txn), so a value is the set of its writers.
  * A reader has no state but the cursor, and may start again after any change, on any replica, which may lack old entries.
  *
