@@ -22,7 +22,9 @@ const (
 
 	// The values are discussed in journal/storage-damage.md.
 	scrubWindowBytes = 128 << 10
-	minScrubPause    = 10 * time.Second
+	// scrubBurstBytes lets a scrub make up for the stall of a disk that is throttled in time slices.
+	scrubBurstBytes = ScrubBytesPerSecond / 8
+	minScrubPause   = 10 * time.Second
 	// scrubPauseRatio is the pause after a pass, relative to the pass's duration.
 	scrubPauseRatio = 9
 	// maxScrubPeriod shortens the pause of a large store. 1 TB takes 2.8 days at ScrubBytesPerSecond.
@@ -88,7 +90,7 @@ func (m *Monitor) RunScrubs(
 func NewScrubber(scheduler *Scheduler) *Scrubber {
 	return &Scrubber{
 		scheduler: scheduler, class: diskshare.Maintenance, startTime: time.Now(),
-		limiter: rate.NewLimiter(ScrubBytesPerSecond, scrubWindowBytes), buffer: AllocateBlocks(scrubWindowBytes),
+		limiter: rate.NewLimiter(ScrubBytesPerSecond, scrubBurstBytes), buffer: AllocateBlocks(scrubWindowBytes),
 	}
 }
 
