@@ -378,6 +378,7 @@ Add each new entry under its subject. A test in `internal/harness/manualtest` fa
 - [The peak on twelve machines](peak-on-twelve-machines.md)
 - [Latency between machines](latency-between-machines.md)
 - [Data beyond memory on separate machines](data-beyond-memory-on-machines.md)
+- [A rebuild beside cache misses](copies-beside-misses.md)
 - [Many nodes](many-nodes.md)
 - [A thousand machines](thousand-machines.md)
 - [Leaders on starved machines](starved-machines.md)

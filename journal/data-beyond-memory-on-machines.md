@@ -28,4 +28,4 @@ At a lower rate, or with more nodes per rebuild, the sources have more to spare;
 
 **Failed attempt: no such minimum during a copy.** On four other machines at 9,000 a second, the copy still ran at 92-119 MiB/s, so the change was reverted. That run was worse for another reason, and left a backlog:
 one machine led no shard from the start, so two served nearly all misses. One of those then had 22 leaders and reads of 5-10 ms at its cap, while others had 13 and 5 leaders, and reads of 1-3 ms.
-**The balancer ignores read operations,** although a leader's misses move with it. That is the next thing to build here.
+The balancer ignored read operations then. [A rebuild beside cache misses](copies-beside-misses.md) has the changes that followed.
