@@ -45,7 +45,7 @@ func computeMaxOpenTables() int {
 // makePebbleOptions returns the tuning that journal/row-store.md explains.
 func (s *Store) makePebbleOptions(fileSystem vfs.FS) *pebble.Options {
 	fileSystem = s.options.Scheduler.WrapFileSystem(fileSystem, backgroundClasses, s.closed)
-	fileSystem = mirroringFileSystem{classifyingFileSystem{retryingFileSystem{FS: fileSystem, monitor: &s.monitor}}}
+	fileSystem = mirroringFileSystem{classifyingFileSystem{tableBufferingFileSystem{retryingFileSystem{FS: fileSystem, monitor: &s.monitor}}}}
 	options := &pebble.Options{
 		FS:                 fileSystem,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
