@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -28,6 +29,7 @@ var faultKinds = []faultKind{
 	{"delay", false, (*faultInjector).delayFrames},
 	{"link-reset", false, (*faultInjector).resetLinks},
 	{"one-way-cut", false, (*faultInjector).cutOneWay},
+	{"black-hole", false, (*faultInjector).blockLargeFrames},
 	{"partition", false, (*faultInjector).partitionCluster},
 	{"zone-partition", false, (*faultInjector).partitionZone},
 	{"client-disconnect", false, (*faultInjector).closeSessions},
@@ -130,6 +132,34 @@ func (f *faultInjector) cutOneWay(target *node) ([]*node, func()) {
 	}
 	senderIndex := f.random.IntN(2)
 	return ends, f.network.cutLink(ends[senderIndex], ends[1-senderIndex])
+}
+
+// blockLargeFrames models a wrong MTU. The main and bulk lanes of target stop in one direction or both, while its heartbeats
+// continue. About a second later the transport blocks the control lane of each such link too, so a leader that cannot commit steps down.
+func (f *faultInjector) blockLargeFrames(target *node) ([]*node, func()) {
+	var heals []func()
+	var blockTimers []*timers.Timer
+	directions := drawElement(f.random, [][]bool{{true}, {false}, {true, false}})
+	for _, peer := range deleteElement(slices.Clone(f.nodes), target) {
+		for _, isOutgoing := range directions {
+			from, to := peer, target
+			if isOutgoing {
+				from, to = target, peer
+			}
+			heals = append(heals, f.network.cutLanes(from, to, wire.LaneMain, wire.LaneBulk))
+		}
+		blockTimers = append(blockTimers, f.schedule(time.Second+f.random.drawDuration(150*time.Millisecond), func() {
+			heals = append(heals, f.network.cutLanes(target, peer, wire.LaneControl), f.network.cutLanes(peer, target, wire.LaneControl))
+		}))
+	}
+	return []*node{target}, func() {
+		for _, timer := range blockTimers {
+			timer.Stop()
+		}
+		for _, heal := range heals {
+			heal()
+		}
+	}
 }
 
 func (f *faultInjector) partitionCluster(target *node) ([]*node, func()) {

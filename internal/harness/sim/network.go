@@ -153,17 +153,25 @@ func (n *network) dropFramesOf(crashed *node) {
 
 // cutLink blocks frames in one direction. After heal they arrive late, or the link is reset.
 func (n *network) cutLink(from, to *node) (heal func()) {
-	lanes := n.getLanes(from, to)
-	for index := range lanes {
-		lanes[index].cutCount++
-	}
+	healLanes := n.cutLanes(from, to, wire.LaneMain, wire.LaneBulk, wire.LaneControl)
 	return func() {
 		if n.random.drawBool(60) {
 			n.resetLink(from, to)
 		}
-		for index := range lanes {
-			lanes[index].cutCount--
-			lanes[index].scheduleArrival()
+		healLanes()
+	}
+}
+
+// cutLanes delays the frames of some lanes in one direction until heal.
+func (n *network) cutLanes(from, to *node, lanes ...wire.Lane) (heal func()) {
+	links := n.getLanes(from, to)
+	for _, lane := range lanes {
+		links[lane].cutCount++
+	}
+	return func() {
+		for _, lane := range lanes {
+			links[lane].cutCount--
+			links[lane].scheduleArrival()
 		}
 	}
 }
