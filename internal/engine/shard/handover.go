@@ -111,7 +111,7 @@ func (t *table) measureGrants(maxBytes int) (sizeBytes int) {
 // continueHandover proposes the table's image once nothing else is in progress. It depends
 // on the local disk only through the abort records of unreported deadlocks.
 func (t *table) continueHandover() {
-	t.proposer.proposeBatch()
+	t.proposer.expediteUnappliedEntries()
 	isWaitingForDisk := t.victims.unreported.Len() > 0 && !t.handover.isAvoided
 	if t.proposer.unappliedBytes > 0 || t.releaser.queuedCount > 0 || isWaitingForDisk {
 		return
@@ -128,6 +128,9 @@ func (t *table) continueHandover() {
 	r.runInTerm(isLarge, func() { entries = encodeHandoverEntries(image, clockBound) }, func() {
 		for _, entry := range entries {
 			r.group.Propose(entry)
+		}
+		if len(entries[0]) <= maxBatchBytes { // A larger one keeps the pacing of its fragments.
+			r.group.ExpediteProposals()
 		}
 		if t.handover.isAvoided { // The target commits the image sooner than this node could.
 			r.group.TransferLeadership(r.handoverTarget)

@@ -37,6 +37,7 @@ type proposer struct {
 	endedTokens stored.TokensBody
 	// isAwaited is set if a reply waits for a command in batch, and isUrgent if the abort of a victim does.
 	isAwaited, isUrgent bool
+	isLastEntryUrgent   bool
 	// hasAwaitedCommit is set instead of isAwaited for a commit or a prepare that may wait until commitDeadline.
 	hasAwaitedCommit   bool
 	commitDeadline     time.Duration
@@ -86,6 +87,16 @@ func (p *proposer) expediteBatch() {
 	p.env.context.NeedsEarlyFlush = p.env.context.NeedsEarlyFlush || !isBulk
 }
 
+// expediteUnappliedEntries proposes the buffered commands, and makes the last entry an urgent one, whose acknowledgment
+// covers the others. Theirs could wait for a second behind the other Raft messages of an overloaded loop.
+func (p *proposer) expediteUnappliedEntries() {
+	if len(p.batch) == 0 && len(p.unappliedEntries) > 0 && !p.isLastEntryUrgent {
+		p.batch = p.env.buffers.appendClockBound(p.batch, p.env.context.NextTimestamp())
+	}
+	p.isUrgent = true
+	p.proposeBatch()
+}
+
 // flush ends an iteration.
 func (p *proposer) flush() {
 	delay, commitDelay := p.deadline-p.env.context.Now(), p.commitDeadline-p.env.context.Now()
@@ -111,7 +122,7 @@ func (p *proposer) proposeBatch() {
 		p.unappliedBytes += len(entry)
 		p.unappliedEntries = append(p.unappliedEntries, entry)
 		p.group.Propose(entry)
-		if p.isUrgent {
+		if p.isLastEntryUrgent = p.isUrgent; p.isUrgent {
 			p.group.ExpediteProposals()
 		}
 	}

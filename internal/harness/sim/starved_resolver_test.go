@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/config"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
@@ -33,10 +32,8 @@ func TestDenseGraphsAreBrokenInTimeBesideAStarvedNode(t *testing.T) {
 			require.Greater(t, len(traffic.cycles), 400)
 			longest := summarizeLatencies(traffic.cycles, interval{0, traffic.now + 1}, loadSample.getTotalLatency).Max
 			t.Logf("the longest of %d cycles lasted %s", len(traffic.cycles), longest)
-			knownissue.ExpectIntermittentFailure(t, "Dense graphs close while a busy node has just lost most of its CPU time", func(t require.TestingT) {
-				require.Less(t, longest, config.MaxBreakTime)
-				require.Empty(t, traffic.violations)
-			})
+			require.Less(t, longest, config.MaxBreakTime)
+			require.Empty(t, traffic.violations)
 		})
 	}
 }
