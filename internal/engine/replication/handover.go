@@ -21,6 +21,8 @@ type handoverPlanner struct {
 	reconfiguration *reconfiguration
 
 	nextAttemptTick int
+	// wasAvoided is handoverPlan.isAvoided of the last attempt.
+	wasAvoided bool
 }
 
 type handoverPlan struct {
@@ -36,6 +38,9 @@ func (p *handoverPlanner) canStart() bool {
 func (p *handoverPlanner) planHandover() (plan handoverPlan) {
 	mustLeave, members := p.mustLeaveNode(), &p.log.membership
 	plan.isAvoided = p.env.health == health.Avoided && p.followers.hasBetterLeader()
+	if plan.isAvoided && !p.wasAvoided { // An attempt of the balancer may have lacked a lease, and the ticks of a starved loop are rare.
+		p.nextAttemptTick = 0
+	}
 	if !p.canStart() || !mustLeave && !plan.isAvoided {
 		return plan
 	}
@@ -81,7 +86,7 @@ func (p *handoverPlanner) findCaughtUpVoter(candidates []model.NodeID, isSuitabl
 }
 
 func (p *handoverPlanner) startHandover(plan handoverPlan) {
-	p.nextAttemptTick = p.env.tickCount + handoverRetryTicks
+	p.nextAttemptTick, p.wasAvoided = p.env.tickCount+handoverRetryTicks, plan.isAvoided
 	p.env.stats.HandoversStarted++
 	if p.applier.hasRows {
 		p.applier.machine.BeginHandover(plan.target, plan.isAvoided)

@@ -117,3 +117,15 @@ func TestAvoidedLeaderReplacesAFailedTarget(t *testing.T) {
 	slow.runInput(func() { slow.host.SetHealth(health.Status{Level: health.Avoided, Reason: health.RoundTrip}) })
 	c.waitUntil(600*time.Millisecond, func() bool { return slow.getFirstStatus().Leader == 3 })
 }
+
+func TestAvoidedLeaderDoesNotWaitForTheRetryOfAnEarlierHandover(t *testing.T) {
+	c := newSettledCluster(t, 1, 3, 1)
+	c.runFor(4 * time.Second)
+	slow := c.getNode(1)
+	slow.ignoresHandovers = true
+	slow.runInput(func() { require.True(t, slow.host.HandOver(0, 2)) })
+	c.runFor(100 * time.Millisecond)
+	slow.ignoresHandovers = false
+	slow.runInput(func() { slow.host.SetHealth(health.Status{Level: health.Avoided, Reason: health.CPUWait}) })
+	c.waitUntil(200*time.Millisecond, func() bool { return slow.getFirstStatus().Leader == 2 })
+}
