@@ -1,6 +1,10 @@
 package replication
 
-import "time"
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/engine/health"
+)
 
 // A failover loses the leader's lock table, so it must not follow a stall that the node is known to have (P9). Each heartbeat and
 // each response therefore has a timeout extension: how much longer than Timers.Election its sender may be silent. No lease depends on it.
@@ -29,7 +33,8 @@ func (s *starvation) runTick(env *environment) {
 
 // getTimeoutExtension returns the timeout extension of all replicas of this node.
 func (e *environment) getTimeoutExtension() time.Duration {
-	if e.tickCount < e.starvation.expiryTick {
+	hasLateHeartbeats := e.health != health.Healthy && (e.slowReason == health.CPUWait || e.slowReason == health.RoundTrip)
+	if hasLateHeartbeats || e.tickCount < e.starvation.expiryTick {
 		return e.cluster.Timers.GetMaxLeaseExtension()
 	}
 	return 0
