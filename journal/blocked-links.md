@@ -34,4 +34,7 @@ Padding means that both ends of a link without progress exchange a large frame w
 **What remains.** On six cores of their own, clusters of three and four nodes had 19 faults that lasted over 2 s and hit a leader. In 18, all shards had failed over within 1.54 to 1.97 s.
 In the last, no frame was large for 3.5 s, and commits continued. Seven shards then began their elections within 1.85 s, and one after 2.4 s, with the fault just healed. On the loaded machine, 2 of 17 took 2.1 and 2.4 s.
 A blocked link now also ends its detour, which had kept some blocked for seconds after the heal. With that, 24 of 24 such faults took 1.57 to 1.94 s, half of them with five replicas, and replicas had recovered 0.11 s after each heal.
-A leader that can still send has up to 1.15 s until its links are blocked, 0.7 s until it steps down, and the rest of its lease, so there is no margin. The simulator has no transport, so it covers only the resulting partition.
+A leader that can still send has up to 1.15 s until its links are blocked, 0.7 s until it steps down, and the rest of its lease, so there is no margin. The simulator has no transport. Its fault `black-hole` stops the main lane, and the control lane a second later.
+
+**Padding on 360 servers.** After a heal, 14 links to saturated nodes counted as blocked. Each node with a late link also padded every peer that had ever had a control frame, and a late answer made that peer do the same.
+That is up to 7 MB per node in 2 s, by arithmetic. Above 16 nodes only links with frequent control frames are now padded: 1 instead of 15 in a test with 40 nodes. The effect on those machines is not measured.

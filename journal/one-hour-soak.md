@@ -213,7 +213,7 @@ The health score counts ticks of 100 ms, and a loop that is so late skips most o
 The second run has other changes to the engine too. **The case is not fixed.** With `gollard` at 6,000 and 16 faults of three slow kinds, five cycles took 2.0 to 2.1 s, beside a starved node that was avoided after 1.8 s. Another run with nine of `slow-cpu` had none.
 There, the median of the node's lateness needed 0.7 to 0.9 s to pass its limit, and the sum of the scores another 0.3 to 0.7 s.
 
-`TestDenseGraphsAreBrokenInTimeBesideAStarvedNode` closes two graphs as the starvation begins. Where its time goes after the avoidance was not traced.
+`TestDenseGraphsAreBrokenInTimeBesideAStarvedNode` closes two graphs as the starvation begins. Its time after the avoidance [went into the handovers](starved-machines.md#handovers-of-a-starved-loop).
 
 | Four seeds | Avoided after, s | Longest cycle, s |
 |---|---|---|

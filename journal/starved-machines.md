@@ -17,7 +17,7 @@ In another, with 360 leaders for 100 s, a loop was late by over 400 ms seven tim
 | Extend the timeout after any late tick | Not built. A second failure after a pause, and any busy test machine, would fail over late. |
 | **Heartbeats and their responses announce a longer silence** | Chosen. No lease depends on it, so it applies from the next heartbeat. |
 
-A node announces 1 s while its steal time is over 25%, and a leader also its lease extension, for which a successor would wait anyway.
+A node announces 1 s while its steal time is over 25% or it is slow for its CPU or round trip, and a leader also its lease extension, for which a successor would wait anyway.
 The price is a failover of 1.7 s instead of 0.7 s if such a machine loses power. The crash of a process is as fast as before.
 
 A stall that comes before any steal time still causes a failover. With stalls of up to 1.2 s, which can begin at once, 4 of 5 simulated runs had one.
@@ -30,7 +30,22 @@ Its leader used to step down before it had handed over. Each row is the seeds of
 |---|---|---|
 | None | | 11 of 40 |
 | The timeout follows the lease extension | 0 of 30 | 5 of 30 |
-| A shard does not expire a transaction whose resume waits for its primary | 0 of 30 | 0 of 30 |
+| A shard does not expire a transaction whose resume waits for its primary | 0 of 30 | 0 of 30; one seed had both after other changes |
+| A slow node announces the longest extension | 0 of 40 | 0 of 40 |
 
 **Wrong guess: the step-down was the only cause.** A resumed commit claims its primary first. That was on the slow node, and took 3 s to answer. Meanwhile the other shards
 expired the same node as the transaction's coordinator. They now learn of the resume at once, and keep its locks for up to `timers.unavailable`.
+
+## Handovers of a starved loop
+
+Dense graphs beside a node with a tenth of its CPU time had cycles of 2.4-3.7 s, although it was avoided after 1 s. Half of its shards then stayed closed for another 1.4 s.
+A table is moved once its last entries are applied, and their acknowledgments waited behind the appends for the node's other replicas.
+
+| Change | Simulator: longest cycle | The soak with `gollard` at 6,000, `dense` at 300 and `slow-cpu`, once each |
+|---|---|---|
+| None | 2.4 and 2.7 s | |
+| A handover proposes one urgent entry, whose acknowledgment overtakes that queue | 1.2-1.9 s in eight seeds | One cycle of 2.11 s |
+| Avoidance does not wait for the retry delay of an earlier handover | | Passes, with 1.99 s |
+
+In that late cycle, one shard of 100 left 0.6 s after the others. That a failed attempt of the balancer delayed it is an inference, and a unit test shows only that it could.
+The node is still avoided only after 1.35 s, which is what leaves no margin.
