@@ -57,7 +57,7 @@ func ComputeRetainedShare(sizeBytes, logCount, usedBytes, totalBytes int64) int6
 	return max(totalBytes/max(logCount, 1), sizeBytes+totalBytes-usedBytes)
 }
 
-// RetainedLog holds committed entries of one shard that have left the Log. Nothing depends on it for durability,
+// RetainedLog holds committed entries of one shard that have left the Log. No row depends on it for durability,
 // so no error is fatal. A failed append empties the log.
 type RetainedLog interface {
 	GetExtent() RetainedExtent

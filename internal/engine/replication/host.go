@@ -225,7 +225,7 @@ func (h *Host) runTick() {
 	h.env.reportedLags.runTick()
 	h.env.starvation.runTick(&h.env)
 	h.env.syncs.runTick(h.options.IsDiskStalled != nil && h.options.IsDiskStalled())
-	h.env.maxMemoryLogBytes = h.computeMaxMemoryLogBytes()
+	h.env.maxMemoryLogBytes, h.env.syncs.retentionDebt = h.computeMaxMemoryLogBytes(), h.computeRetentionDebt()
 	h.Flush()
 	h.env.isOccupied = h.env.hasSpareNodes() && slices.ContainsFunc(h.replicas.open, func(r *replica) bool { return r.driver.leadership != nil })
 	h.runRebuilds()

@@ -49,6 +49,7 @@ type replica struct {
 	election     election
 	recovery     recovery
 	checkpointer checkpointer
+	retention    rollingRetention
 	sender       snapshotSender
 	receiver     replicacopy.Receiver
 	issuer       tokenIssuer
@@ -196,12 +197,14 @@ func (r *replica) runTick() {
 	leader := r.driver.leadership
 	if leader == nil {
 		r.checkpointer.trimMemoryLog()
+		r.retention.runTick(r.env, &r.applier)
 		r.election.runTick()
 		return
 	}
 	leader.followers.runTick()
 	leader.holds.runTick()
 	r.checkpointer.trimMemoryLog()
+	r.retention.runTick(r.env, &r.applier)
 	if !leader.canContinue() {
 		r.driver.stepDown()
 		return

@@ -2,8 +2,6 @@ package replication
 
 import (
 	"time"
-
-	"github.com/edgechase/edgechase/internal/storage"
 )
 
 // Stats holds the counters of a Host since its start, then its gauges.
@@ -90,7 +88,7 @@ func (s *Stats) Add(other *Stats) {
 func (h *Host) GetStats() Stats {
 	stats := h.env.stats
 	stats.Syncs, stats.Replicas = h.env.syncs.completedCount, uint64(len(h.replicas.open))
-	stats.Lag, stats.Debt = h.GetLag(), storage.GetDebt(h.options.Log, h.options.Store)
+	stats.Lag, stats.Debt = h.GetLag(), h.env.syncs.getDebt()
 	retained := &h.env.retentionStats
 	stats.RetainedEntriesAppended, stats.RetainedEntriesRead, stats.RetainedLogErrors = retained.AppendedEntries, retained.ReadEntries, retained.Errors
 	incrementIf := func(condition bool, gauge *uint64) {

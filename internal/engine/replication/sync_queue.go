@@ -39,8 +39,11 @@ type syncQueue struct {
 	completedCount uint64
 	waitingTicks   int // ticks for which the oldest submitted batch has been the oldest
 
-	isOtherFileStalled bool // Options.IsDiskStalled at the last tick
+	isOtherFileStalled bool    // Options.IsDiskStalled at the last tick
+	retentionDebt      float64 // Host.computeRetentionDebt at the last tick
 }
+
+func (q *syncQueue) getDebt() float64 { return max(storage.GetDebt(q.log, q.store), q.retentionDebt) }
 
 func (q *syncQueue) initialize(context *loop.Context, log storage.Log, store storage.Store, stallTicks int) {
 	q.context = context
@@ -90,7 +93,7 @@ func (q *syncQueue) completeBatch() {
 	q.submitted = removeFirst(q.submitted)
 	q.receipt = syncReceipt{
 		Delay: q.timer.RecordCompletion(q.context.Now()), ByteCount: int(q.log.GetSyncedBytes() - q.startOffsets[0]),
-		InputDelay: q.context.GetCPUDelay(), Debt: credit.MakeDebt(storage.GetDebt(q.log, q.store)),
+		InputDelay: q.context.GetCPUDelay(), Debt: credit.MakeDebt(q.getDebt()),
 	}
 	q.startOffsets = removeFirst(q.startOffsets)
 	q.completedCount++

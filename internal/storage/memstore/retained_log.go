@@ -91,7 +91,7 @@ func (l retainedLog) Append(history uint64, entries storage.LogRange, done func(
 			for ; count < len(entries.Entries) && block.sizeBytes < maxBytes; count++ {
 				block.sizeBytes += int64(entries.Entries[count].Size())
 			}
-			block.LogRange = storage.LogRange{Base: entries.Base, Entries: slices.Clone(entries.Entries[:count])}
+			block.LogRange = storage.LogRange{Base: entries.Base, Entries: cloneEntries(entries.Entries[:count])}
 			disk.retained[l.shard], entries = append(disk.retained[l.shard], block), entries.SelectAfter(block.GetLastIndex())
 		}
 		if !l.handle.hasCrashed {

@@ -54,6 +54,8 @@ type Log struct {
 	// lostIndex is the last entry that could not be written or read.
 	lostIndex   uint64
 	isAppending bool
+	// pinnedIndex precedes the entries of the running append, which uses their memory.
+	pinnedIndex uint64
 }
 
 // NewLog returns a Log without a replica. It keeps the stored entries until Detach or Release.
@@ -114,7 +116,7 @@ func (l *Log) Release(holds []Hold, evictionIndex, appliedIndex uint64) (release
 		releasedIndex, truncationIndex = min(max(heldIndex, extent.Last.Index), appliedIndex), heldIndex
 	}
 	if l.isAppending {
-		return releasedIndex
+		return min(releasedIndex, l.pinnedIndex)
 	}
 	l.options.Stored.Truncate(truncationIndex)
 	if evictionIndex = min(evictionIndex, appliedIndex); releasedIndex < evictionIndex {
@@ -123,22 +125,26 @@ func (l *Log) Release(holds []Hold, evictionIndex, appliedIndex uint64) (release
 	return releasedIndex
 }
 
-// selectBatch returns a deep copy of a prefix of entries, which ends from minIndex through maxIndex unless it is too large.
+// StoreThrough starts to store the entries in memory through index, which is applied, unless an append is running.
+// It must follow the discarding of what Release has returned. A later Release returns them too.
+func (l *Log) StoreThrough(index uint64) {
+	if history, entries := l.memory.GetEntries(); !l.isAppending {
+		l.startAppend(history, selectBatch(entries, index, index))
+	}
+}
+
+// selectBatch returns a prefix of entries, which ends from minIndex through maxIndex unless it is too large.
 func selectBatch(entries storage.LogRange, minIndex, maxIndex uint64) storage.LogRange {
 	count, byteCount := 0, 0
 	for index := entries.Base.Index; index < maxIndex && byteCount < maxAppendBytes && (index < minIndex || byteCount < minAppendBytes); index++ {
 		byteCount += entries.Entries[count].Size()
 		count++
 	}
-	batch := slices.Clone(entries.Entries[:count])
-	for index := range batch {
-		batch[index].Data = slices.Clone(batch[index].Data) // A later Release may let the memory reuse it during the append.
-	}
-	return storage.LogRange{Base: entries.Base, Entries: batch}
+	return storage.LogRange{Base: entries.Base, Entries: slices.Clone(entries.Entries[:count])}
 }
 
 func (l *Log) startAppend(history uint64, batch storage.LogRange) {
-	l.isAppending = true
+	l.isAppending, l.pinnedIndex = true, batch.Base.Index
 	l.options.Stats.AppendedEntries += uint64(len(batch.Entries))
 	l.options.Stored.Append(history, batch, func(err error) {
 		if l.isAppending = false; l.memory == nil {
