@@ -110,6 +110,7 @@ func (f *fetch) sendRequest(maxBytes int, interval, timeout time.Duration) {
 	stream.driver.context.Send(f.attempt.node, wire.Route(f.shard), &wire.FeedRead{
 		Call: f.attempt.call, Stream: stream.id, Selection: stream.selection,
 		Position: f.received.position, Resolved: f.received.resolved, MaxBytes: maxBytes, Interval: interval,
+		MaxChanges: max(totalPageChanges/len(stream.shards), 1),
 	})
 	f.scheduleTimer(timeout, func() { f.failAttempt(wire.FeedUnavailable) })
 }

@@ -24,8 +24,6 @@ const (
 	// A replica keeps up to maxScanCount scans, each for scanIdleTimeout after its last reply.
 	maxScanCount    = 1024
 	scanIdleTimeout = 5 * time.Second
-	// maxBufferedScans of an event loop keep their blocks of the retained log, about 2 MiB, from one read to the next.
-	maxBufferedScans = 8
 	// maxMainLaneBytes is the size of a page above which it must not delay locks, probes and heartbeats.
 	maxMainLaneBytes = 16 << 10
 )
@@ -58,8 +56,7 @@ func (s *SourceStats) Add(other SourceStats) {
 type Sources struct {
 	Context *loop.Context
 	Stats   SourceStats
-	// bufferedScans are idle, and ordered from the oldest.
-	bufferedScans []*scan
+	disk    diskScans
 }
 
 // Source answers the wire.FeedRead requests to one replica.
@@ -97,8 +94,8 @@ type scan struct {
 	// timer continues the request, or else ends the scan.
 	timer     *timers.Timer
 	isWaiting bool
-	// hasReadDisk is set if log may hold blocks of the retained log.
-	hasReadDisk bool
+	// usesDisk is set while diskScans lists this scan, and awaitsBlock while its last request has read nothing for the lack of a block.
+	usesDisk, awaitsBlock bool
 }
 
 // NewSource returns the Source of replica.
@@ -131,7 +128,6 @@ func (s *Source) HandleRead(from Caller, request *wire.FeedRead) {
 		current = &scan{source: s, key: key, reader: NewReader(request.Selection, request.Position)}
 		s.scans[key] = current
 	}
-	current.removeFromBuffered()
 	current.request, current.requestTime, current.page = request, s.Context.Now(), Page{MaxBytes: min(request.MaxBytes, maxChangeBytes)}
 	current.continueRead()
 }
@@ -167,20 +163,21 @@ func (s *Source) Close() {
 func (c *scan) close() {
 	c.timer.Stop()
 	c.stopWaiting()
-	c.removeFromBuffered()
+	c.releaseDisk()
 	c.request = nil
 	delete(c.source.scans, c.key)
 }
 
 func (c *scan) stopWaiting() {
 	if c.isWaiting {
-		c.isWaiting, c.source.waitingScans = false, slices.DeleteFunc(c.source.waitingScans, func(other *scan) bool { return other == c })
+		c.isWaiting, c.source.waitingScans = false, removeScan(c.source.waitingScans, c)
 	}
 }
 
-func (c *scan) removeFromBuffered() {
-	if c.hasReadDisk {
-		c.source.bufferedScans = slices.DeleteFunc(c.source.bufferedScans, func(other *scan) bool { return other == c })
+func (c *scan) releaseDisk() {
+	if c.usesDisk {
+		c.usesDisk, c.awaitsBlock = false, false
+		c.source.disk.release(c)
 	}
 }
 
@@ -201,10 +198,10 @@ func (c *scan) continueRead() {
 	case errors.Is(err, errNeedsCredit), c.page.NextBytes > 0, errors.Is(err, retention.ErrPending) && elapsed >= progressInterval:
 		c.sendPage(true)
 	case errors.Is(err, retention.ErrPending):
-		c.timer.Stop()
+		c.scheduleRead(progressInterval - elapsed)
 	case err != nil:
 		c.refuseRead(err)
-	case !isAtEnd && elapsed < progressInterval:
+	case !isAtEnd && elapsed < progressInterval && c.page.ChangeCount < c.request.MaxChanges:
 		c.scheduleRead(0)
 	case !isAtEnd || !isPoll || c.page.ChangeCount > 0:
 		c.sendPage(!isAtEnd)
@@ -228,18 +225,23 @@ func (c *scan) readSlice() (isAtEnd bool, _ error) {
 	case lossTerm < position.LossTerm || !c.log.HasApplied(position.Index-1):
 		return false, retention.ErrNotApplied
 	}
-	for maxWork := c.reader.WorkCount + maxSliceWork; c.reader.WorkCount < maxWork && c.page.NextBytes == 0; {
+	for maxWork, hasDiskSlot := c.reader.WorkCount+maxSliceWork, false; c.reader.WorkCount < maxWork && c.page.NextBytes == 0; {
 		index := c.reader.GetNextIndex()
 		if !c.log.HasApplied(index) {
 			return true, nil
 		}
-		if c.log.IsOnDisk(index) {
-			if c.request.Interval > 0 {
-				return false, errNeedsCredit
+		switch {
+		case !c.log.IsOnDisk(index):
+			c.releaseDisk() // The next read drops the blocks.
+		case c.request.Interval > 0:
+			return false, errNeedsCredit
+		case !hasDiskSlot:
+			if c.usesDisk, hasDiskSlot = true, c.source.disk.tryAcquire(c); !hasDiskSlot {
+				return false, retention.ErrPending
 			}
-			c.hasReadDisk = true
 		}
 		data, err := c.log.ReadData(index)
+		c.awaitsBlock = errors.Is(err, retention.ErrPending) && c.page.Changes == nil // A page that has read an entry has made progress.
 		if err != nil && (!seededbug.IsActive(seededbug.SkipMissingEntries) || !errors.Is(err, retention.ErrNotRetained)) {
 			return false, err
 		}
@@ -279,13 +281,8 @@ func (c *scan) sendPage(hasMore bool) {
 	bufferpool.Release(page.Changes)
 	c.timer.Stop()
 	c.position, c.request, c.page, c.timer = page.Position, nil, Page{}, source.Context.Schedule(scanIdleTimeout, c.close)
-	if !c.hasReadDisk {
-		return
-	}
-	if source.bufferedScans = append(source.bufferedScans, c); len(source.bufferedScans) > maxBufferedScans {
-		oldest := source.bufferedScans[0]
-		oldest.removeFromBuffered()
-		oldest.log, oldest.hasReadDisk = nil, false
+	if c.usesDisk {
+		source.disk.wakeWaiter()
 	}
 }
 

@@ -20,11 +20,13 @@ const (
 	// A stream starts no read while its pages, and the limits of its reads with credit, reach windowBytes. Its polls share totalPollBytes.
 	windowBytes    = 3 << 20
 	totalPollBytes = 2 << 20
+	// One page of each shard together has about totalPageChanges. A consumer that catches up must keep that many until they are resolved.
+	totalPageChanges = 64 << 10
 	// MaxStreamBytes bounds the memory of a stream, and of two batches that its consumer has not read.
 	MaxStreamBytes = windowBytes + maxPageBytes + totalPollBytes + 2*maxBatchBytes
 	// A stream that is up to date reads each shard once per intervalPerShard times its shard count, within these bounds.
 	intervalPerShard         = 250 * time.Microsecond
-	minInterval, maxInterval = 10 * time.Millisecond, 100 * time.Millisecond
+	minInterval, maxInterval = 10 * time.Millisecond, 250 * time.Millisecond
 	// maxBatchDelay is the longest time for which Take waits.
 	maxBatchDelay = 750 * time.Millisecond
 )

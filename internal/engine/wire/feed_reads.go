@@ -51,7 +51,8 @@ type FeedRead struct {
 	Stream    CallID
 	Selection FeedSelection
 	Position  FeedPosition
-	MaxBytes  int
+	// The page stays within MaxBytes, and ends soon after MaxChanges.
+	MaxBytes, MaxChanges int
 	// Interval, unless it is 0, marks a poll: a read without credit, which does not use the disk. It waits for a change, or
 	// for a resolved timestamp above Resolved, and looks for them at most once per Interval.
 	Interval time.Duration
@@ -69,6 +70,7 @@ func (m *FeedRead) Code(c *codec.Codec) {
 	codec.Bool(c, &m.Selection.IncludeRequestRecords)
 	m.Position.Code(c)
 	codec.Int(c, &m.MaxBytes)
+	codec.Int(c, &m.MaxChanges)
 	codec.Int(c, &m.Interval)
 	codec.Fixed64(c, &m.Resolved)
 }

@@ -259,6 +259,73 @@ func TestStoppedConsumerExpiresInsteadOfFillingTheDisk(t *testing.T) {
 	f.waitForStats(t, func(stats *engine.Stats) bool { return stats.ChangeStreams == 0 })
 }
 
+func TestManyConsumersCatchUpFromTheDisk(t *testing.T) {
+	t.Parallel()
+	const consumerCount, rowCount = 20, 12 // A node's event loop lets 8 scans read the disk at a time.
+	f := startFixture(t, 1)
+	_, cursor := f.copySnapshot(t)
+	f.putLargeRows(t, rowCount)
+	require.Eventually(t, func() bool {
+		status, err := f.admin.GetNodeStatus(t.Context(), 1)
+		return err == nil && status.Replication.RetainedLogBytes >= rowCount<<20 && status.Replication.MemoryLogBytes < 1<<20
+	}, testTimeout, pollInterval)
+	var waits []func() error
+	for range consumerCount {
+		waits = append(waits, startCall(t, func() error {
+			rows := map[string]string{}
+			err := f.followChanges(t, rows, cursor)
+			assert.Equal(t, rowCount+1, len(rows))
+			return err
+		}))
+	}
+	for _, waitForResult := range waits {
+		require.NoError(t, waitForResult())
+	}
+}
+
+func TestNodeLimitsItsStreamsOfChanges(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	_, cursor := f.copySnapshot(t)
+	store, refusals := f.connectTo(t, f.getAddress(1)), make(chan error, 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	var consumers sync.WaitGroup
+	for range 256 {
+		consumers.Go(func() {
+			for range store.ReadChanges(ctx, client.ChangeOptions{Cursor: cursor, OnRetry: func(err error) {
+				select {
+				case refusals <- err:
+				default:
+				}
+			}}) {
+				continue
+			}
+		})
+	}
+	err := startCall(t, func() error { return <-refusals })()
+	cancel()
+	consumers.Wait()
+	require.ErrorIs(t, err, client.ErrOverloaded)
+	require.ErrorContains(t, err, "streams of changes")
+	f.waitForStats(t, func(stats *engine.Stats) bool { return stats.ChangeStreams == 0 })
+}
+
+func TestRecoveryWithALossExpiresEarlierCursors(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 2)
+	rows, cursor := f.copySnapshot(t)
+	require.NoError(t, f.KillNodes(2, 3))
+	f.requireCommand(t, 0, "", "recover", "--lost-nodes", "2,3", "--accept-data-loss")
+	err := startCall(t, func() error { return f.followChanges(t, rows, cursor) })()
+	require.ErrorIs(t, err, client.ErrCursorExpired)
+	require.ErrorContains(t, err, "recovered with a loss")
+
+	rows, cursor = f.copySnapshot(t)
+	f.commitOnce(t, client.Put(lastKey, []byte("0")))
+	require.NoError(t, startCall(t, func() error { return f.followChanges(t, rows, cursor) })())
+	require.Equal(t, map[string]string{lastKey: "0"}, rows)
+}
+
 func TestInvalidCursorsAreRefused(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 3)

@@ -45,11 +45,13 @@ func TestReaderReadsSnapshotsAndChangesNothing(t *testing.T) {
 	require.ErrorContains(t, err, "may only read snapshots")
 	require.NoError(t, writer.Commit(t.Context()))
 
-	snapshot, err := reader.BeginSnapshot(t.Context(), client.SnapshotOptions{})
+	snapshot, err := reader.BeginSnapshot(t.Context(), client.SnapshotOptions{WithCursor: true})
 	require.NoError(t, err)
 	defer snapshot.Close()
 	row, err := snapshot.Get(t.Context(), "{0}row")
 	require.NoError(t, err)
 	require.Equal(t, "written", string(row.Value))
+	f.commitOnce(t, client.Put(lastKey, []byte("0")))
+	require.NoError(t, startCall(t, func() error { return (&fixture{store: reader}).followChanges(t, map[string]string{}, snapshot.Cursor()) })())
 	require.NotZero(t, clustertest.RunCommand(t, "status", "--config", configPath).ExitStatus)
 }
