@@ -128,7 +128,7 @@ type Limits struct {
 	// docs/verification.md#event-log-format.
 	EventLogMiB int64 `yaml:"event_log_mib"`
 	// ChangeLogMiB is the disk space for the changes that consumers may still read: 1 MiB to 16 TiB. The oldest changes of the
-	// largest shards are deleted.
+	// largest shards are deleted. See docs/changes.md#retention.
 	ChangeLogMiB int64 `yaml:"change_log_mib"`
 
 	// CertificateRetention is the least time for which deadlock certificates and their records are kept: 1m to 10 years.

@@ -289,16 +289,19 @@ func TestNodeLimitsItsStreamsOfChanges(t *testing.T) {
 	_, cursor := f.copySnapshot(t)
 	store, refusals := f.connectTo(t, f.getAddress(1)), make(chan error, 1)
 	ctx, cancel := context.WithCancel(t.Context())
+	options := client.ChangeOptions{Cursor: cursor, OnRetry: func(err error) {
+		select {
+		case refusals <- err:
+		default:
+		}
+	}}
 	var consumers sync.WaitGroup
 	for range 256 {
 		consumers.Go(func() {
-			for range store.ReadChanges(ctx, client.ChangeOptions{Cursor: cursor, OnRetry: func(err error) {
-				select {
-				case refusals <- err:
-				default:
+			for _, err := range store.ReadChanges(ctx, options) {
+				if err != nil {
+					assert.ErrorIs(t, err, client.ErrCanceled)
 				}
-			}}) {
-				continue
 			}
 		})
 	}

@@ -52,6 +52,8 @@ func TestReaderReadsSnapshotsAndChangesNothing(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "written", string(row.Value))
 	f.commitOnce(t, client.Put(lastKey, []byte("0")))
-	require.NoError(t, startCall(t, func() error { return (&fixture{store: reader}).followChanges(t, map[string]string{}, snapshot.Cursor()) })())
+	require.NoError(t, startCall(t, func() error {
+		return (&fixture{store: reader}).followChanges(t, map[string]string{}, snapshot.Cursor())
+	})())
 	require.NotZero(t, clustertest.RunCommand(t, "status", "--config", configPath).ExitStatus)
 }
