@@ -174,7 +174,7 @@ func TestBacklogFollowsItsLeaderToAnotherNode(t *testing.T) {
 	const queuedCount = 2 * (backlogCount - 1) // One call of each kind has a credit.
 	waitForBacklog(t, previous, queuedCount)
 	leader.isAvoided.Store(false)
-	for resultCount := 0; resultCount < queuedCount; {
+	for resultCount := 0; resultCount < 2*backlogCount; {
 		select {
 		case callback := <-callbacks:
 			callback()

@@ -2,12 +2,17 @@ package client
 
 import (
 	"iter"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// maxBacklogMoves is for one stream and one checkInterval. It bounds the pause of a Pipeline.
-const maxBacklogMoves = 2048
+const (
+	// maxBacklogMoves is for one stream and one checkInterval. It bounds the pause of a Pipeline.
+	maxBacklogMoves = 2048
+	// A first call without a reply after minMovedCallDelay probably waits for admission on its node.
+	minMovedCallDelay = 100 * time.Millisecond
+)
 
 // findLeaderElsewhere returns the stream that leads the first call of a, or nil unless that is usable and on another node than current.
 func (r *routes) findLeaderElsewhere(a *attempt, current *stream) *stream {
@@ -35,7 +40,7 @@ func (r *routes) chooseFirstStream(a *attempt, key string) *stream {
 	return r.chooseStream(key)
 }
 
-// moveBacklogs lets queued first calls follow their leaders. They would otherwise drain at the pace
+// moveBacklogs lets delayed first calls follow their leaders. They would otherwise drain at the pace
 // of a slow node that has given up its shards, or of the few nodes that returned first from an outage.
 func (p *pool) moveBacklogs() {
 	if !p.mayHaveMovableBacklog {
@@ -52,15 +57,18 @@ func (p *pool) moveBacklogs() {
 	}
 }
 
-// listMovableBacklog yields the handles of the queued calls of s whose leader is elsewhere. The iteration needs s.mutex.
+// listMovableBacklog yields the handles of the delayed first calls of s whose leader is elsewhere. The iteration needs s.mutex.
 func (p *pool) listMovableBacklog(s *stream, current *routes) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		moveCount := 0
-		for handle := range s.credits.ListQueuedHandles() {
-			if current.findLeaderElsewhere(s.handles.findSlot(handle).attempt, s) == nil {
+		for handle, sentDuration := range s.credits.ListUnansweredCalls {
+			slot := s.handles.findSlot(handle)
+			if slot == nil || !slot.isReplyDue || current.findLeaderElsewhere(slot.attempt, s) == nil {
 				continue
 			}
-			p.mayHaveMovableBacklog = true
+			if p.mayHaveMovableBacklog = true; sentDuration > 0 && sentDuration < minMovedCallDelay {
+				continue
+			}
 			if moveCount++; moveCount > maxBacklogMoves || !yield(handle) {
 				return
 			}

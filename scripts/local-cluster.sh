@@ -16,7 +16,7 @@ start_cluster() {
 			sed -i -E -e 's/((peer|client)_address: )127.0.0.1/\1127.0.0.2/' \
 				-e 's/^( *)admin_address:.*/&\n\1listen_host: 127.0.0.1/' "$config"
 		fi
-		"${DELAY_PROXY:-bin/delayproxy}" -config "$config" -round-trip "$ROUND_TRIP" &
+		env -u GOMAXPROCS "${DELAY_PROXY:-bin/delayproxy}" -config "$config" -round-trip "$ROUND_TRIP" &
 		proxy_pid=$!
 	fi
 	start_nodes "$@"

@@ -10,7 +10,6 @@ package begincredit
 import (
 	"cmp"
 	"fmt"
-	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -275,8 +274,21 @@ func (q *Queue) AbandonCalls() {
 // CountQueuedCalls returns the backlog of all classes.
 func (q *Queue) CountQueuedCalls() int { return len(q.queued) }
 
-// ListQueuedHandles yields them in random order. The caller may cancel or suspend calls meanwhile.
-func (q *Queue) ListQueuedHandles() iter.Seq[uint64] { return maps.Keys(q.queued) }
+// ListUnansweredCalls yields the handle of each call that waits for a credit or uses one, with the time for which it has used it.
+// None of them has reported a lock or a wait for one.
+func (q *Queue) ListUnansweredCalls(yield func(handle uint64, sentDuration time.Duration) bool) {
+	now := q.stream.GetTime()
+	for handle := range q.sent.Keys {
+		if !yield(handle, max(now-q.sent.Get(handle).sendTime, 1)) {
+			return
+		}
+	}
+	for handle := range q.queued {
+		if !yield(handle, 0) {
+			return
+		}
+	}
+}
 
 // ListBacklogs returns pb.SessionRequest.Backlogs.
 func (q *Queue) ListBacklogs() (backlogs []*pb.ClassBacklog) {

@@ -72,6 +72,16 @@ func (c *Controller[T]) AddClientBacklog(className string, delta int) {
 	}
 }
 
+// GetDelayAt returns the longest time for which the next transaction of a limiter has waited for bottleneck.
+func (c *Controller[T]) GetDelayAt(bottleneck Bottleneck) (delay time.Duration) {
+	for _, listed := range append(slices.Clip(c.classes.listed), c.classes.overflow) {
+		if l := &listed.regular; len(l.queue) > 0 && l.IsCongested() && l.bottleneck.getWinner() == bottleneck {
+			delay = max(delay, l.getTime()-l.queue[0].since)
+		}
+	}
+	return delay
+}
+
 // GetStats returns the current counters and gauges.
 func (c *Controller[T]) GetStats() Stats {
 	stats, inClients := Stats{Counters: c.counters}, map[*class[T]]int{}

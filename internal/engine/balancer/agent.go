@@ -75,6 +75,7 @@ type Agent struct {
 	load, work float64
 
 	queueLoad float64
+	overload  overloadDetector
 
 	// roundStart and busyTime are the readings at the start of the round. queueDelaySum covers its messageCount messages.
 	roundStart, busyTime, queueDelaySum time.Duration
@@ -89,6 +90,7 @@ func StartAgent(options Options) *Agent {
 		a.planner = newPlanner(&a.options)
 	}
 	options.Context.SchedulePeriodic(roundInterval, a.runRound)
+	options.Context.SchedulePeriodic(overloadCheckInterval, a.checkOverload)
 	return a
 }
 
@@ -105,28 +107,35 @@ func (a *Agent) ObserveMessage(envelope wire.Envelope) {
 	}
 	a.queueDelaySum += a.options.Context.QueueDelay()
 	a.messageCount++
+	a.overload.addMessage(max(a.options.Context.QueueDelay(), a.options.Context.StartDelay), a.options.Context.Now())
 }
 
 func (a *Agent) runRound() {
 	context := a.options.Context
 	elapsed := max(context.Now()-a.roundStart, roundInterval/2) // The first round can be very short.
 	a.updateRates(elapsed)
-	sample := loopSample{Load: a.measureLoad(elapsed), Work: a.work, Leaders: a.options.Replicas.ListLeaderNodes()}
-	addToAverage(&a.load, sample.Load)
+	load := a.measureLoad(elapsed)
+	addToAverage(&a.load, load)
+	a.sendSample(loopSample{Load: load})
+	if a.planner != nil {
+		a.planner.runRound(elapsed)
+	}
+}
+
+// sendSample completes sample.
+func (a *Agent) sendSample(sample loopSample) {
+	sample.Work, sample.Leaders = a.work, a.options.Replicas.ListLeaderNodes()
 	for shard, targets := range a.options.Replicas.ListLedShards {
 		if !a.options.Tables.IsCheapToMove(shard) {
 			targets = nil
 		}
-		averages := &a.rates[shard]
-		addToAverage(&averages.misses, float64(a.options.Tables.TakeMissCount(shard))/elapsed.Seconds())
-		sample.Shards = append(sample.Shards, shardSample{shard, averages.work, averages.misses, targets})
+		sample.Shards = append(sample.Shards, shardSample{shard, a.rates[shard].work, a.rates[shard].misses, targets})
 	}
-	if a.planner == nil {
+	if context := a.options.Context; a.planner == nil {
 		context.SendOnLane(context.Node, wire.LaneControl, plannerRoute, &sample)
-		return
+	} else {
+		a.planner.addLoopSample(context.LoopIndex, &sample)
 	}
-	a.planner.addLoopSample(context.LoopIndex, &sample)
-	a.planner.runRound(elapsed)
 }
 
 func (a *Agent) updateRates(elapsed time.Duration) {
@@ -139,6 +148,9 @@ func (a *Agent) updateRates(elapsed time.Duration) {
 		a.work += averages.work
 	}
 	clear(a.traffic)
+	for shard := range a.options.Replicas.ListLedShards {
+		addToAverage(&a.rates[shard].misses, float64(a.options.Tables.TakeMissCount(shard))/elapsed.Seconds())
+	}
 }
 
 // measureLoad ends the round.
@@ -155,6 +167,7 @@ func (a *Agent) handOver(shard model.ShardID, target model.NodeID, cause reason,
 	case a.options.Tables.IsCheapToMove(shard) && !a.options.Tables.IsResolving(shard):
 		if a.options.Replicas.HandOver(shard, target) {
 			a.moveCounts[cause]++
+			a.overload.removeShard(a.rates[shard].work/max(a.work, 1), context.Now())
 		}
 	case context.Now() < deadline:
 		context.Schedule(handoverPollInterval, func() { a.handOver(shard, target, cause, deadline) })

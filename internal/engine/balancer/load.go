@@ -42,6 +42,8 @@ type NodeLoad struct {
 	routePeriod int
 	// wasRelieved means that the node has recently passed a shard on for relief. It then takes shards only for the relief of others.
 	wasRelieved bool
+	// wasOverloaded means that one of its loops has recently been overloaded.
+	wasOverloaded bool
 }
 
 // GetPeak returns the highest of the node's loads.
@@ -89,6 +91,7 @@ func (n *NodeLoad) Code(c *codec.Codec) {
 	codec.Int(c, &n.leaderCount)
 	codec.Int(c, &n.routePeriod)
 	codec.Bool(c, &n.wasRelieved)
+	codec.Bool(c, &n.wasOverloaded)
 	if len(n.Loops) == 0 || len(n.ledWorks) != len(n.Loops) || n.coreCount <= 0 || n.stolenShare >= 1 {
 		c.Fail()
 	}

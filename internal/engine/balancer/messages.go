@@ -19,6 +19,8 @@ const plannerRoute wire.Route = 0
 // loopSample tells a node's planner about the last round of one of its event loops.
 type loopSample struct {
 	Load float64
+	// IsOverloaded marks a sample between two rounds. Its Load is the demand on the loop, and at least 1.
+	IsOverloaded bool
 	// Work is the sum for all replicas of the loop, whether they lead or follow.
 	Work   float64
 	Shards []shardSample
@@ -30,6 +32,7 @@ func (*loopSample) Kind() wire.Kind { return kindLoopSample }
 
 func (m *loopSample) Code(c *codec.Codec) {
 	codeLoad(c, &m.Load)
+	codec.Bool(c, &m.IsOverloaded)
 	codeLoad(c, &m.Work)
 	codec.Slice(c, &m.Shards, codec.Struct)
 	codec.Slice(c, &m.Leaders, codec.Int)

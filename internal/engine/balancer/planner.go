@@ -39,10 +39,10 @@ type planner struct {
 	samples []loopSample // by loop
 	peers   map[model.NodeID]*peer
 	// departures and arrivals have the last round of each pending offer from and to this node.
-	departures, arrivals map[model.ShardID]int
-	intake               intake
-	persistence          persistence
-	reliefExpiryRound    int
+	departures, arrivals                   map[model.ShardID]int
+	intake                                 intake
+	persistence                            persistence
+	reliefExpiryRound, overloadExpiryRound int
 	// missTime is the result of Options.GetMissTime in the previous round.
 	missTime time.Duration
 }
@@ -71,10 +71,14 @@ func addToAverage(average *float64, sample float64) {
 
 func (p *planner) addLoopSample(loopIndex int, sample *loopSample) {
 	p.samples[loopIndex] = *sample
-	addToAverage(&p.own.Loops[loopIndex], sample.Load)
 	p.own.ledWorks[loopIndex] = 0
 	for _, led := range sample.Shards {
 		p.own.ledWorks[loopIndex] += led.Work
+	}
+	if sample.IsOverloaded {
+		p.relieveOverload(loopIndex, sample.Load)
+	} else {
+		addToAverage(&p.own.Loops[loopIndex], sample.Load)
 	}
 }
 
@@ -88,7 +92,7 @@ func (p *planner) runRound(elapsed time.Duration) {
 	p.measureReads(elapsed)
 	p.countLeaders()
 	p.offerShards()
-	p.own.wasRelieved = p.round < p.reliefExpiryRound
+	p.own.wasRelieved, p.own.wasOverloaded = p.round < p.reliefExpiryRound, p.round < p.overloadExpiryRound
 	p.sendReports()
 }
 
@@ -124,7 +128,7 @@ func (p *planner) handleReport(from model.NodeID, received *report) {
 }
 
 func (p *planner) offerShards() {
-	moves, bestGains := p.findBestMoves()
+	moves, bestGains := p.findBestMoves(allowAnyMove)
 	excess := 0.0
 	if bestGains[reasonRelief] > 0 {
 		excess = p.computeExcess(moves[reasonRelief].shard, bestGains[reasonRelief])
@@ -137,7 +141,10 @@ func (p *planner) offerShards() {
 			return
 		}
 		p.sendOffer(moves[cause], cause)
-		moves, bestGains = p.findBestMoves()
+		// The next measurements still include the shards that leave, so a completed relief needs new evidence.
+		if moves, bestGains = p.findBestMoves(allowAnyMove); cause == reasonRelief && bestGains[cause] == 0 {
+			p.persistence.excessSum = 0
+		}
 	}
 }
 
@@ -187,11 +194,13 @@ func (p *planner) isCountTurn() bool {
 	return (p.round+int(p.options.Context.Node))%period == 0
 }
 
-// findBestMoves returns the move with the highest gain for each reason.
-func (p *planner) findBestMoves() (moves [reasonLimit]move, best gains) {
+func allowAnyMove(model.ShardID, *peer) bool { return true }
+
+// findBestMoves returns the allowed move with the highest gain for each reason.
+func (p *planner) findBestMoves(isAllowed func(model.ShardID, *peer) bool) (moves [reasonLimit]move, best gains) {
 	for led, cost := range p.listMovableShards {
 		for _, node := range led.Targets {
-			if p.peers[node] == nil {
+			if p.peers[node] == nil || !isAllowed(led.Shard, p.peers[node]) {
 				continue
 			}
 			for cause, gain := range assessMove(led.Shard, cost, &p.own, &p.peers[node].load) {

@@ -86,8 +86,7 @@ func convertCost(cost shardCost, source, target *NodeLoad) shardCost {
 // persistence tells a lasting gain from noise. For reasonRelief it is a cumulative sum, so a large excess passes sooner than a small one.
 // See journal/leader-balancing.md for the measured noise.
 type persistence struct {
-	excessSum   float64
-	isRelieving bool
+	excessSum float64
 	// roundCounts has the consecutive rounds with a gain.
 	roundCounts [reasonLimit]int
 }
@@ -103,7 +102,6 @@ const (
 // addRound takes the highest gains of this round, and planner.computeExcess.
 func (p *persistence) addRound(best gains, excess float64) {
 	p.excessSum = min(max(p.excessSum+min(excess-maxNoiseExcess, maxRoundExcess), 0), startSum)
-	p.isRelieving = p.excessSum == startSum || p.isRelieving && p.excessSum > startSum/2
 	for cause, gain := range best {
 		if p.roundCounts[cause]++; gain == 0 {
 			p.roundCounts[cause] = 0
@@ -112,7 +110,7 @@ func (p *persistence) addRound(best gains, excess float64) {
 }
 
 func (p *persistence) allows(cause reason) bool {
-	return [reasonLimit]bool{p.roundCounts[reasonCount] >= minCountRoundCount, p.roundCounts[reasonWork] >= minWorkRoundCount, p.isRelieving}[cause]
+	return [reasonLimit]bool{p.roundCounts[reasonCount] >= minCountRoundCount, p.roundCounts[reasonWork] >= minWorkRoundCount, p.excessSum == startSum}[cause]
 }
 
 // A node takes at most maxRoundMoveCount shards in one round, and after the first only until they cost maxRoundCost.

@@ -44,6 +44,9 @@ func newAdmitter(locks *lockDriver) *admitter {
 		ReportContendedKey: func(txn *transaction) { sendWaitNotice(txn, pb.WaitCause_WAIT_CAUSE_CONTENDED_KEY, 0) },
 		ReportRouteWait:    func(txn *transaction) { sendWaitNotice(txn, pb.WaitCause_WAIT_CAUSE_SHARD, txn.call.shard) },
 	})
+	a.context.GetAdmissionDelay = func() time.Duration {
+		return a.limiters.GetDelayAt(admission.Bottleneck{Resource: wire.CauseCPU, Node: a.context.Node})
+	}
 	return a
 }
 

@@ -11,6 +11,8 @@ const (
 	maxQueuedValueDelay = 20 * time.Millisecond
 	// minTimedBytes is the size from which a transfer's own duration can be told from jitter.
 	minTimedBytes = 32 << 10
+	// A value is large for a resource that takes minValueCost for it.
+	minValueCost = 5 * time.Millisecond
 	// minFactor and maxFactor bound the change of a window in one round.
 	minFactor, maxFactor = 0.25, 1.5
 )
@@ -44,6 +46,7 @@ type delaySignal struct {
 	factor float64
 	// excess is by how much the last sample exceeded its target.
 	excess time.Duration
+	jitter jitterMeter
 }
 
 // addSample records that byteCount bytes took delay, while this sender may have kept up to queuedBytes in the queue.
@@ -68,11 +71,16 @@ func (s *delaySignal) estimateCost(valueBytes int) float64 {
 	return max(s.costPerByte.get()*float64(valueBytes)-s.baseline.get(), 0)
 }
 
+// addJitterSample ignores the falls that the sender causes, by a drain or by values of valueBytes between small ones.
+func (s *delaySignal) addJitterSample(valueBytes int, delay time.Duration, isDrained bool) {
+	s.jitter.addSample(delay, isDrained || valueBytes > maxJitterValueBytes || s.estimateCost(valueBytes) >= float64(minValueCost))
+}
+
 // compareDelay updates factor. The target exceeds the unloaded delay of valueBytes by allowance.
 func (s *delaySignal) compareDelay(valueBytes int, delay, allowance time.Duration) {
 	least := s.baseline.get()
 	cost := s.estimateCost(valueBytes)
-	target := s.tolerance*least + cost + min(cost, float64(maxQueuedValueDelay)) + float64(allowance)
+	target := s.tolerance*least + cost + min(cost, float64(maxQueuedValueDelay)) + float64(allowance+s.jitter.getAllowance())
 	excess := float64(delay) - target
 	if s.excess = time.Duration(excess); excess > 0 {
 		s.factor = max(s.factor, target/float64(delay), minFactor)

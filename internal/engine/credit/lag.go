@@ -64,9 +64,10 @@ func (b *LagBudget) IsSilent() bool {
 }
 
 // FindLimit returns what keeps the node from lacking further entries. Any free byte suffices.
+// A node that its Window has not held back is not behind: the budget follows its past traffic, which a burst or a new leader exceeds.
 func (b *LagBudget) FindLimit() Limit {
 	switch {
-	case b.usedBytes < b.getSize() || b.getLagBytes() == 0:
+	case b.usedBytes < b.getSize() || b.BacklogBytes == 0:
 		return Limit{}
 	case b.Window.bottleneck == ResourceLink:
 		return Limit{b.Window.node, ResourceLink}

@@ -37,7 +37,7 @@ func (o *overshoot) addSample(sendTime, queueDelay, now time.Duration) (bytesPer
 // of late samples. Large values are too few for that measurement, and a fence can send their fragments without credit.
 func (w *Window) endOvershoot(sample Sample, linkDelay time.Duration) {
 	now, unloadedDelay := w.context.Now(), time.Duration(w.link.baseline.get())
-	queueDelay := linkDelay - 2*unloadedDelay - sample.InputDelay - w.context.GetCPUDelay()
+	queueDelay := linkDelay - 2*unloadedDelay - sample.InputDelay - w.context.GetCPUDelay() - w.link.jitter.getAllowance()
 	bytesPerSecond, isMeasured := w.overshoot.addSample(sample.SendTime, queueDelay, now)
 	hasLargeValues := w.largestBytes >= minTimedBytes || now < w.fragmentExpiry
 	if isMeasured && !w.overshoot.hasShrunkWindow && !hasLargeValues && w.getUsedBytes() >= minOvershootBytes {

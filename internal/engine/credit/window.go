@@ -211,7 +211,10 @@ func (w *Window) AddSample(sample Sample) {
 		w.oversized.roundTrip = linkDelay + sample.SyncDelay
 	}
 	w.disk.addSample(sample.ByteCount, sample.SyncDelay, now, 0, false)
-	if sample.SendTime < w.drain.endTime { // Its low delay says nothing about the full window.
+	isDrained := sample.SendTime < w.drain.endTime
+	w.disk.addJitterSample(w.largestBytes, sample.SyncDelay, isDrained)
+	w.link.addJitterSample(w.largestBytes, linkDelay, isDrained)
+	if isDrained { // Its low delay says nothing about the full window.
 		return
 	}
 	allowance := time.Duration(float64(smallWindowAllowance)*math.Sqrt(minWindowBytes/float64(w.sizeBytes))) + sample.InputDelay
@@ -227,7 +230,7 @@ func (w *Window) AddSample(sample Sample) {
 
 // computeMaxSize bounds the burst of values that each take the link a long time. Their few samples would shrink the window too late.
 func (w *Window) computeMaxSize() int {
-	const minValueCost, maxBurstTime, minValueCount = 5 * time.Millisecond, 30 * time.Millisecond, 1.5
+	const maxBurstTime, minValueCount = 30 * time.Millisecond, 1.5
 	cost := w.link.estimateCost(w.largestBytes)
 	if w.largestBytes < minTimedBytes || cost < float64(minValueCost) {
 		return maxWindowBytes
@@ -253,6 +256,8 @@ func (w *Window) finishRound() {
 	} else if w.link.factor < w.disk.factor {
 		w.bottleneck = ResourceLink
 	}
+	w.disk.jitter.finishRound()
+	w.link.jitter.finishRound()
 	const decayDivisor = 16
 	now := w.context.Now()
 	usefulBytes := max(drainDivisor*w.demandBytes, idleWindowBytes, w.sizeBytes-w.sizeBytes/decayDivisor)

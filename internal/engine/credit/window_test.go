@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/engine/loop"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // bottleneck is a link or a disk that serves greedy senders in the order of arrival.
@@ -159,7 +158,5 @@ func TestWaitForACoreDoesNotShrinkAWindow(t *testing.T) {
 
 func TestJitterOfAnIdleLinkDoesNotCollapseItsWindow(t *testing.T) {
 	r := bottleneck{senderCount: 1, bytesPerSecond: 125 << 20, valueBytes: 1000, latency: time.Millisecond, meanJitter: 40 * time.Millisecond}.run()
-	knownissue.ExpectFailure(t, "jitter shrinks a window to one value", func(t require.TestingT) {
-		require.Greater(t, float64(r.servedBytes[0])/measuredDuration.Seconds(), float64(1<<20))
-	})
+	require.Greater(t, float64(r.servedBytes[0])/measuredDuration.Seconds(), float64(1<<20))
 }

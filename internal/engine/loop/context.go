@@ -57,6 +57,8 @@ type Context struct {
 	Incarnation uint32
 	// StartDelay is that of the oldest DeferStart. It is not part of QueueDelay, because other loops' transactions do not meet it.
 	StartDelay time.Duration
+	// GetAdmissionDelay, unless nil, returns for how long admission has delayed the next transaction for lack of this node's CPU time.
+	GetAdmissionDelay func() time.Duration
 	// HasBacklog is set while other work waits for this loop. A new transaction must then begin through DeferStart.
 	HasBacklog bool
 	// DeferStart runs start after the earlier ones, with the lowest priority.

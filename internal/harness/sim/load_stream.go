@@ -80,7 +80,9 @@ func openLoadStream(l *eventLoop, client *loadClient) *loadStream {
 	return s
 }
 
-func (s *loadStream) getLatency() time.Duration { return s.loop.plan.networkLatency }
+func (s *loadStream) getLatency() time.Duration {
+	return s.loop.plan.networkLatency + s.loop.passTunnel()
+}
 
 func (s *loadStream) startCall(call *pb.Call, handleReply func(loadReply)) {
 	s.runInClient(func() {

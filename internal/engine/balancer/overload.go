@@ -1,0 +1,98 @@
+package balancer
+
+import (
+	"time"
+
+	"github.com/edgechase/edgechase/internal/base/model"
+)
+
+// An overloaded loop cannot wait for the moving averages, which take seconds: all its arrivals of that time would be late.
+const (
+	// A loop is overloaded if its work has waited overloadDelay in overloadCheckCount consecutive checks.
+	overloadCheckInterval, overloadCheckCount = roundInterval / 2, 2
+	overloadDelay                             = 20 * time.Millisecond
+	// reliefDuration is how long the moves for an overload take to have an effect.
+	reliefDuration = 500 * time.Millisecond
+	// overloadRoundCount is the duration of NodeLoad.wasOverloaded.
+	overloadRoundCount = 10
+	// usualRateWeight averages over about 2 s, so that a rate still shows the demand when admission has lowered it.
+	usualRateWeight, recentRateWeight = 0.05, 0.5
+	// A rate that has just risen by maxRateRatio has probably done so on all nodes, whose reports do not show it yet.
+	maxRateRatio = 1.5
+	maxDemand    = 3
+)
+
+// overloadDetector follows the delay and the message rate of one event loop.
+type overloadDetector struct {
+	// delaySum and messageCount cover the time since checkTime.
+	delaySum, checkTime   time.Duration
+	messageCount          int
+	usualRate, recentRate float64
+	lateCheckCount        int
+	reliefEndTime         time.Duration
+}
+
+// addMessage counts only the delay since the last check, so that one pause cannot make two checks late.
+func (d *overloadDetector) addMessage(delay, now time.Duration) {
+	d.delaySum, d.messageCount = d.delaySum+min(delay, now-d.checkTime), d.messageCount+1
+}
+
+// removeShard follows the handover of a shard that had workShare of the loop's work.
+func (d *overloadDetector) removeShard(workShare float64, now time.Duration) {
+	d.reliefEndTime = now + reliefDuration
+	d.usualRate, d.recentRate = d.usualRate*(1-workShare), d.recentRate*(1-workShare)
+}
+
+// runCheck returns the demand on an overloaded loop, in multiples of what it serves, at most once in each reliefDuration.
+func (d *overloadDetector) runCheck(now, admissionDelay time.Duration) (demand float64, isOverloaded bool) {
+	rate := float64(d.messageCount) / max(now-d.checkTime, overloadCheckInterval/2).Seconds()
+	d.usualRate += usualRateWeight * (rate - d.usualRate)
+	d.recentRate += recentRateWeight * (rate - d.recentRate)
+	if d.lateCheckCount++; d.delaySum/time.Duration(max(d.messageCount, 1))+admissionDelay < overloadDelay {
+		d.lateCheckCount = 0
+	}
+	d.delaySum, d.messageCount, d.checkTime = 0, 0, now
+	if d.lateCheckCount < overloadCheckCount || now < d.reliefEndTime || d.recentRate > maxRateRatio*d.usualRate {
+		return 0, false
+	}
+	d.reliefEndTime = now + reliefDuration
+	return min(max(d.usualRate/max(d.recentRate, 1), 1), maxDemand), true
+}
+
+func (a *Agent) checkOverload() {
+	context, admissionDelay := a.options.Context, time.Duration(0)
+	if context.GetAdmissionDelay != nil {
+		admissionDelay = context.GetAdmissionDelay()
+	}
+	// A loop with a light load is only recovering from pauses.
+	if demand, isOverloaded := a.overload.runCheck(context.Now(), admissionDelay); isOverloaded && a.load > lightLoad {
+		a.sendSample(loopSample{Load: demand, IsOverloaded: true})
+	}
+}
+
+// relieveOverload offers a loop's shards until its demand has fallen to the loads of the targets.
+// It does nothing if most peers are overloaded too, because their loads then differ mostly by chance.
+func (p *planner) relieveOverload(loopIndex int, demand float64) {
+	p.overloadExpiryRound = p.round + overloadRoundCount
+	overloadedCount := 0
+	for _, known := range p.peers {
+		if known.load.wasOverloaded || known.load.GetPeak() >= 1 {
+			overloadedCount++
+		}
+	}
+	if 2*overloadedCount >= len(p.peers) {
+		return
+	}
+	measuredLoad := p.own.Loops[loopIndex]
+	p.own.Loops[loopIndex] = max(measuredLoad, demand)
+	for range maxRoundOfferCount {
+		moves, bestGains := p.findBestMoves(func(shard model.ShardID, target *peer) bool {
+			return p.own.findLoop(shard) == loopIndex && !target.load.wasOverloaded && !target.intake.isFull(reasonRelief)
+		})
+		if bestGains[reasonRelief] == 0 {
+			break
+		}
+		p.sendOffer(moves[reasonRelief], reasonRelief)
+	}
+	p.own.Loops[loopIndex] = min(p.own.Loops[loopIndex], measuredLoad)
+}
