@@ -119,7 +119,8 @@ No load has more allocations or messages. The largest part is `FindClockBound`, 
 but an entry that does not end with its bound could then be misread from a user's bytes. The estimate was 0.2 µs per commit, and the profiles show about 0.13 µs.
 
 An enabled feed whose consumer has stopped cost 1.9%, 2.3% and 1.7% of the nodes' CPU at ce38c87: three nodes, 40 shards and 10,000 transactions a second, for three times 60 s, beside a cluster without a feed on the same six cores.
-That misses the 1%, until the retention ends. The entries then also stayed in the Raft log, which had 312 MB instead of 96 MB.
+The entries then also stayed in the Raft log, which had 312 MB instead of 96 MB. With `rollingRetention` that has 112 MB, and the CPU costs 1.1%, 0.3% and 2.2%.
+So a stopped consumer still misses the 1%, until the retention ends.
 
 ## What the implementation changed
 
