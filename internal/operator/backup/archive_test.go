@@ -103,17 +103,21 @@ func (f *fakeFeed) computeRows(tick int) map[string]string {
 	return rows
 }
 
-func (f *fakeFeed) writeRows(directory string, content *manifest) (err error) {
-	for shard := range fakeShardCount {
-		writer, createErr := createRowFile(directory, shard)
-		if createErr != nil {
-			return createErr
+func (f *fakeFeed) writeRows(directory string, content *manifest) error {
+	return writeFakeRows(directory, content, fakeShardCount, maps.All(f.baseRows))
+}
+
+func writeFakeRows(directory string, content *manifest, shardCount int, rows iter.Seq2[string, string]) (err error) {
+	writers := make([]*rowFileWriter, shardCount)
+	for shard := range writers {
+		if writers[shard], err = createRowFile(directory, shard); err != nil {
+			return err
 		}
-		for key, value := range f.baseRows {
-			if model.FindShard(key, fakeShardCount) == model.ShardID(shard) {
-				err = cmp.Or(err, writer.writeRow([]byte(key), []byte(value)))
-			}
-		}
+	}
+	for key, value := range rows {
+		err = cmp.Or(err, writers[model.FindShard(key, shardCount)].writeRow([]byte(key), []byte(value)))
+	}
+	for _, writer := range writers {
 		err, content.Files = cmp.Or(err, writer.finish(), writer.file.Close()), append(content.Files, writer.Totals)
 	}
 	content.Totals = sumTotals(content.Files)

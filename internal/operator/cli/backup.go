@@ -86,18 +86,22 @@ With --follow, it then prints a line that starts with "following", and archives 
 restore and export can read such an archive at any time that it covers. The same command continues an existing archive.`
 	directory := command.Flags().String("output-dir", "", "the `DIR` to write to: new, empty, with an incomplete backup, or with an archive to continue")
 	isFollowing := command.Flags().Bool("follow", false, "archive changes after the backup, until interrupted")
-	cobra.CheckErr(command.Flags().MarkHidden("follow")) // The nodes serve no changes yet.
 	bindRowTransfer(command, "backed up", func(ctx context.Context, transfer *rowTransfer) (fmt.Stringer, error) {
 		if !*isFollowing {
 			return backup.Backup(ctx, transfer.store, transfer.clusterID, *directory, transfer.progress)
 		}
-		return backup.Follow(ctx, transfer.store, transfer.clusterID, *directory, transfer.progress, func(covered backup.TimeRange) {
+		covered, err := backup.Follow(ctx, transfer.store, transfer.clusterID, *directory, transfer.progress, func(covered backup.TimeRange) {
 			fmt.Fprintf(transfer.summaryOutput, "following changes; the archive covers %v\n", covered)
 		})
+		return archiveSummary(covered), err
 	})
 	requireFlags(command, "config", "output-dir")
 	return command
 }
+
+type archiveSummary backup.TimeRange
+
+func (s archiveSummary) String() string { return "all changes from " + backup.TimeRange(s).String() }
 
 // registerSourceFlags adds --input-dir and the flags that select a time of an archive.
 func registerSourceFlags(command *cobra.Command) *backup.Source {

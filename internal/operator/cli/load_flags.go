@@ -61,7 +61,6 @@ func (f *loadFlags) register(command *cobra.Command) {
 	flags.BoolVar(&f.options.Snapshots.AreListingsUntagged, "untagged-listings", false, "make each listing of --listing-rate cover all shards")
 	flags.BoolVar(&f.options.ReadsChanges, "changes", false, "also record two consumers of the change feed in the history, which restart from their cursors; "+
 		"chaos also keeps an archive, and restores it")
-	cobra.CheckErr(flags.MarkHidden("changes")) // The nodes serve no changes yet.
 	command.MarkFlagsMutuallyExclusive("clients", "rate")
 	for _, name := range []string{"workload", "rate", "clients", "param"} {
 		command.MarkFlagsMutuallyExclusive("trace", name)
