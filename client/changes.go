@@ -16,6 +16,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/rpcbatch"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
 )
 
 // ErrCursorExpired means that the changes after a cursor are no longer retained, or that a restore or a recovery
@@ -123,7 +124,7 @@ func (r *changeReader) readStream(ctx context.Context, prefersLeader bool) (isTr
 			if r.resolvedTimestamp != 0 {
 				response.batch.ResolvedTime = time.Unix(0, int64(r.resolvedTimestamp))
 			}
-			if !r.yield(response.batch, nil) {
+			if applySeededBug(&response.batch); !r.yield(response.batch, nil) {
 				return false, nil
 			}
 			if ctx.Err() != nil { // gRPC would return the responses that it has buffered.
@@ -135,6 +136,17 @@ func (r *changeReader) readStream(ctx context.Context, prefersLeader bool) (isTr
 		return true, fmt.Errorf("%w: %s", ErrUnavailable, chosen.connection.describeFailure())
 	}
 	return convertStatus(status.Convert(err))
+}
+
+func applySeededBug(batch *ChangeBatch) {
+	switch {
+	case seededbug.IsActive(seededbug.ReverseChanges):
+		slices.Reverse(batch.Changes)
+	case seededbug.IsActive(seededbug.DropFirstChange) && len(batch.Changes) > 0:
+		batch.Changes = batch.Changes[1:]
+	case seededbug.IsActive(seededbug.RepeatFirstChange) && len(batch.Changes) > 0:
+		batch.Changes = append(batch.Changes, batch.Changes[0])
+	}
 }
 
 // changesResponse decodes a pb.ReadChangesResponse without an allocation for each value.

@@ -145,6 +145,9 @@ func (r *Reader) readCommand(kind stored.Kind, txn model.TxnID, body []byte, bou
 	case stored.CommitPrepared:
 		return r.readCommitPrepared(txn, body, page)
 	case stored.AbortPrepared:
+		if seededbug.IsActive(seededbug.SendAbortedPrepare) && r.codec.Decode(r.prepares[txn].body, &r.prepared) == nil {
+			_ = r.readWrites(txn, r.prepared.Writes, bound, 0, page)
+		}
 		r.endPrepare(txn)
 	case stored.CutSnapshot:
 		return r.readCut(txn, body)

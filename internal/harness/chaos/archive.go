@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	archiveName        = "archive"
+	archiveName        = "backup"
 	restoreHistoryName = "restore.history"
 	// The archive begins after 1/archiveStartDivisor of the load, so that its snapshot meets open transactions.
 	archiveStartDivisor = 5
