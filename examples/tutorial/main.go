@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/edgechase/edgechase/client"
 )
@@ -142,6 +143,35 @@ func sendInvoices(ctx context.Context, store *client.Client) (err error) {
 	return err
 }
 
+const (
+	pointsKey = "loyalty/acme/points"
+	cursorKey = "loyalty/acme/cursor"
+)
+
+// awardPoints gives acme one point for each new booking, up to the present. A service would stay in the loop.
+func awardPoints(ctx context.Context, store *client.Client) error {
+	options, endTime := client.TxnOptions{Label: "award points"}, time.Now()
+	rows, err := store.RunSteps(ctx, options, client.Read(cursorKey))
+	if err != nil {
+		return err
+	}
+	cursor := rows[0].Value // The first run has an empty cursor, which starts at the present.
+	for batch, err := range store.ReadChanges(ctx, client.ChangeOptions{Prefix: "{acme}booking/", Cursor: string(cursor)}) {
+		if err != nil {
+			return err
+		}
+		_, err = store.RunSteps(ctx, options,
+			client.Expect(cursorKey, cursor), // It fails if another process has handled this batch.
+			client.Put(cursorKey, []byte(batch.Cursor)),
+			client.Increment(pointsKey, int64(len(batch.Changes))),
+		)
+		if cursor = []byte(batch.Cursor); err != nil || !batch.ResolvedTime.Before(endTime) {
+			return err
+		}
+	}
+	return nil
+}
+
 func printReport(ctx context.Context, store *client.Client) error {
 	snapshot, err := store.BeginSnapshot(ctx, client.SnapshotOptions{})
 	if err != nil {
@@ -163,13 +193,14 @@ func printReport(ctx context.Context, store *client.Client) error {
 		counts[table]++
 		sums[table] += value
 	}
-	slots, err := snapshot.Get(ctx, slotsKey)
+	counters, err := snapshot.GetMany(ctx, []string{slotsKey, pointsKey})
 	if err != nil {
 		return err
 	}
 	fmt.Printf("%d bookings paid %d, and the balances are %d\n", counts["booking"], sums["booking"], sums["balance"])
-	fmt.Printf("%d slots are assigned, and %s are free\n", counts["assignment"], slots.Value)
+	fmt.Printf("%d slots are assigned, and %s are free\n", counts["assignment"], counters[0].Value)
 	fmt.Printf("%d days of rent are invoiced\n", sums["days"])
+	fmt.Printf("acme has %s loyalty points\n", counters[1].Value)
 	return nil
 }
 
@@ -179,6 +210,7 @@ func createInitialRows(ctx context.Context, store *client.Client) error {
 		client.Put(slotsKey, []byte("25")),
 		client.Put(formatBalanceKey("acme"), []byte("5000")),
 		client.Put(formatBalanceKey("globex"), []byte("2000")),
+		client.Put(cursorKey, nil),
 	)
 	if errors.Is(err, client.ErrConditionFailed) {
 		return nil // An earlier run created the rows.
@@ -211,7 +243,7 @@ func runBookings(ctx context.Context, configPath string) error {
 	if err := createInitialRows(ctx, store); err != nil {
 		return err
 	}
-	if err := receivePayment(ctx, store, "T-1001", "globex", 3000); err != nil {
+	if err := errors.Join(awardPoints(ctx, store), receivePayment(ctx, store, "T-1001", "globex", 3000)); err != nil {
 		return err
 	}
 
@@ -229,7 +261,7 @@ func runBookings(ctx context.Context, configPath string) error {
 		})
 	}
 	group.Wait()
-	if err := errors.Join(append(failures, runRentals(ctx, store))...); err != nil {
+	if err := errors.Join(append(failures, runRentals(ctx, store), awardPoints(ctx, store))...); err != nil {
 		return err
 	}
 	return printReport(ctx, store)
