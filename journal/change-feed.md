@@ -102,7 +102,7 @@ A restated prepare has the floor 0 until its next promise, so replicas store no 
 | Request records | They are rows above `model.RequestRecordPrefix`, written and expired by transactions. The reader drops them unless an archive asks for them. A restore then has a record exactly if it has the call's effects. |
 | Wrong clocks | Order and completeness hold. `--until` means the hybrid clock, which follows the fastest accepted wall clock. That may be up to 5 s from the median. |
 
-An archive is a backup with its cursor and the highest bound of its seals, followed by numbered files of responses. Each file has its first and last cursor, its last resolved timestamp and a checksum, so a gap has a name.
+An archive is a backup with its cursor and the highest bound of its seals, followed by [numbered files of changes](archives.md).
 A restore filters every change, because timestamps do not ascend within a shard (`STOP_AT_LATER_CHANGE`), or even within a row of increments (`RESTORE_TAKES_SUM`).
 
 ## Cost without a consumer
