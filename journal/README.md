@@ -379,6 +379,7 @@ Add each new entry under its subject. A test in `internal/harness/manualtest` fa
 - [Separate machines](separate-machines.md)
 - [The peak on twelve machines](peak-on-twelve-machines.md)
 - [Latency between machines](latency-between-machines.md)
+- [Late transfers on machines that change their speed](late-transfers.md)
 - [Data beyond memory on separate machines](data-beyond-memory-on-machines.md)
 - [A rebuild beside cache misses](copies-beside-misses.md)
 - [Many nodes](many-nodes.md)

@@ -71,4 +71,4 @@ The four files of the transfer in `replication` had 540 lines. Its two adapters 
 
 A learner's window had once been seen below 1 KB. A round trusts its best sample, but a small window has only one, so jitter shrinks it further: with a mean jitter of 40 ms, an idle link carried 34 KiB/s.
 Shrinking a window of small values only after eight late samples gave that link over 1 MiB/s. But the queue of a really slow link then lasted longer, and a simulated overload of 400 KiB/s
-broke a cycle after 2.005 s. It was not kept, and `TestJitterOfAnIdleLinkDoesNotCollapseItsWindow` is expected to fail. A replica copy always has 32 KiB in flight.
+broke a cycle after 2.005 s. It was not kept; a window now [measures the jitter](late-transfers.md#jitter). A replica copy always has 32 KiB in flight.

@@ -1,0 +1,83 @@
+# Late transfers on machines that change their speed
+
+**Problem.** [Twelve machines](latency-between-machines.md) committed the whole peak with a fifth of their time idle, but in 9 to 28 of 60 windows over 1% of the transfers took over 500 ms.
+One percent of a window is 1.2 s of one node's arrivals.
+
+## What the machines' own metrics showed
+
+| Finding | Evidence from the ten minutes |
+|---|---|
+| Steal time is only half of the noise | One machine's speed changed twofold with under 6% steal time. While it was fast it got 49 leaders instead of 33, and then needed 3 s to lose them. |
+| Admission hides the deficit from the balancer | That node's load was 1.02-1.09, against 0.75 on its peers, while its backlog grew to 4,800 |
+| Why transfers were delayed | The node's own CPU 53%; a disk or a follower's lag 25%; no mark 18%; another node's CPU 3%; a link 1% |
+| A follower with 50% steal time lagged without being saturated | It led nothing, 11% of its time was idle, and its lag reached 1.2 s |
+
+Two more causes were read from the code. A client learned of a moved leader only from its ping, once a second. And its backlog followed only from 256 calls per stream, which was 5,120 per node there.
+
+## The model
+
+`noisy_machines_test.go` has 11 nodes of two loops at 60% load, with round trips of 6 ms, transfers, queues and chains. A host stops each loop, the tunnel and the log's thread independently.
+Seven machines change their speed every 4-6 s. With pauses in periods of 40 ms, the old code showed what the machines had: 11.5 moves a second, a chain p99 of 16-18 s, and late windows, 10 of 12 here.
+**95% of the late transfers had spent most of their time before their first lock.** The model is harsher than the machines: its healthy nodes often exceed 90%, and a window has a tenth of the samples.
+
+## Changes
+
+| Change | Case | Late transfers before; after |
+|---|---|---|
+| A reply carries the new placement, and any backlog follows at once | One node loses 55%; one seed | 5.6% of 16 s; 5.0% of 10 s. Its follower's windows collapsed in both. |
+| That, and windows that tolerate jitter | Mixed noise; 3 and 4 seeds | 5.8%; 1.4% |
+| A lag counts only once a window has held entries back | One node loses 55%; 6 seeds | 1.2%; 0.7% |
+| An overloaded loop sheds leaders at once | Mixed noise in periods of 25 ms; 4 seeds | 1.2%; 0.4%. Without the delay of admission in its signal, 0.7%. |
+| A first call that is unanswered after 100 ms follows its leader too | The same; the 2 worst seeds | 0.7%; 0.3% |
+| A completed relief needs new evidence | One of five nodes at half speed, in a closed loop; 6 seeds | 9-11 moves; 7-9 |
+
+Any change to a schedule moves one seed's result by a factor of two, so only sums over seeds mean anything.
+
+| Without a gain | Result |
+|---|---|
+| A relieved node takes leaders back after 20 s instead of 5, and counts as 10 points busier | A quarter fewer moves, but 0.5% late instead of 0.4% |
+| Relief by the moving averages only from an excess of 25 points | 15% fewer moves; 0.6% late |
+| An overloaded loop sheds 20 points more | 28% more moves; 0.7% late |
+
+So the moves stay at about 9 a second. The model's speeds change 1.4 times a second, and each change needs about four.
+
+**An overload is not a pause.** The first detector took two late checks for an overload, and one pause of 150 ms made both late. A message now counts only with its delay since the last check, and a loop with a light load is ignored.
+
+## Jitter
+
+A window trusts the best sample of a round, but a host's pauses delay whole rounds. It shrank, had fewer samples, and shrank further. No smaller window removes such a delay, and a standing queue does not
+fall by tens of milliseconds within a round trip. So the peak of such falls is added to the target.
+
+| Allowance | Idle link with 40 ms of jitter | Saturated disk with 5 ms of jitter: queue p99 |
+|---|---|---|
+| None | 34 KiB/s | 29 ms |
+| Half of the largest fall between two samples | 34 MiB/s | 42 ms |
+| The largest fall within a round, beyond 20 ms | 72 MiB/s | 48 ms |
+| **The same beyond 30 ms, remembered for 32 rounds** | 74 MiB/s | 31 ms |
+
+Removing the quarter of a lag that stays in flight was tried, since it exists for erratic disks too. Rows of 120 KB on a slow disk then needed over 5 s to show that node's lag, so it stays.
+
+## Real processes
+
+`scripts/measure-noisy-machines.sh` ran 36,000 a second on twelve nodes of two cores, with a round trip of 7 ms. Four nodes are stopped for up to 45% of the time. The host also stole 0-11%, and not equally in all runs.
+
+| Three alternating runs of 30 s | Before | After |
+|---|---|---|
+| Runs with late transfers | 1 | 0 |
+| Transfers' p99, ms | 1,136; 335; 299 | 317; 313; 249 |
+| Chains' p99, s | 19.0; 17.5; 16.3 | 18.0; 17.4; 15.3 |
+
+## The queues in a chain's hop
+
+Six nodes of four cores ran 45,000 a second with a round trip of 7 ms and no injected noise, with up to seven staged members in a row. Each row is one run of 12 s.
+
+| Setting | Lock call p50, ms | Queues' p99, s | Chains' p99, s |
+|---|---|---|---|
+| Default | 12.8 | 8.0 | 10.0 |
+| The generator uses all its processors, and three times the loops | 12.6 | 8.0 | 9.9 |
+| That, and the client does not pace (9% steal time) | 12.2 | 8.2 | 10.5 |
+| That, and the nodes have no ticks (10% steal time) | 12.7 | 7.8 | 10.0 |
+| Only the nodes have no ticks | 12.6 | 8.0 | 9.9 |
+| A fifth of the rate | 10.0 | 7.2 | 9.1 |
+
+**Wrong guess: pacing and the generator's few processors are those queues.** All load adds only 3 ms to a hop of 17. What remains is round trips and the hosts' pauses, so no priority for holders was added.
