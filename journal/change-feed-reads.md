@@ -32,21 +32,26 @@ and how a consumer that stops or lags stays within a node's memory.
 
 ## Results
 
-Three nodes with `uniform` transfers, on six to eight cores of a machine with a load average of 40 to 100. The data is in memory-backed files.
+Three nodes with `uniform` transfers, on six to eight cores of a machine with a load average of 40 to 100. The data is on tmpfs.
 
 | Load | Consumer | Node CPU time per commit | Commit's p50 and p99, without and with the feed |
 |---|---|---|---|
 | 48 shards, small rows, saturated | Stopped | +1.6% | 32 and 94 ms; 31 and 91 |
-| The same | Live | +10% | 30 and 91 ms; 33 and 98 |
+| The same, read every 12 ms | Live | +10.0%, +9.9%, +8.8% | 30-33 and 91-118 ms; 33-35 and 98-123 |
+| 400 shards, small rows, saturated | Live | +12.1%, +8.1%, +5.5% | 66-69 and 202-236 ms; 69-78 and 213-240 |
 | 400 shards, 200 B rows, 7,000 a second | Live | -1.2%, +0.5% | 8.5-8.8 and 38-39 ms; 11.6-12.0 and 50-56 |
 | 48 shards, 100 KB rows, 60 a second | Stopped | +13% | 5.9 and 27 ms; 6.1 and 30 |
 | The same | Live | +29% | 5.9 and 27 ms; 5.8 and 28 |
 
-A saturated event loop absorbs added work in larger batches, so the third row shows its cost as latency.
+Reading 48 shards every 35 ms instead of 12 lowered the cost from +17% (three times) to +12.6%, +10.4% and +12.0%, on cores that other work shared, at 12,000-21,000 commits a second.
+It raised the changes' p99 from 116-193 ms to 153-198. The interval now follows the square root of the shard count.
+
+At 7,000 a second the cost shows as latency, probably because a saturated event loop absorbs added work in larger batches.
 With 50 KB rows on an emulated disk of 30 MiB/s and 400 MiB of memory, a closed loop commits 177 a second with a feed, stopped or live, and 273 without. The node's peak stays at 389 MiB.
 
 ## What remains
 
+- With small rows the cost is near the 10%, on nodes with about one core each. It was not measured at the full peak.
 - **Large rows miss the 10%, and a saturated disk loses a third of its commits,** because every replica writes each value once more. Retaining the Raft log's own segments, or references to value files, would save that.
 - A shard with less than 128 KiB keeps its entries in the Raft log until that is half full, which lengthens a restart.
 - A copy of a replica does not bring its retained log.

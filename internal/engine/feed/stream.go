@@ -24,8 +24,9 @@ const (
 	totalPageChanges = 64 << 10
 	// MaxStreamBytes bounds the memory of a stream, and of two batches that its consumer has not read.
 	MaxStreamBytes = windowBytes + maxPageBytes + totalPollBytes + 2*maxBatchBytes
-	// A stream that is up to date reads each shard once per intervalPerShard times its shard count, within these bounds.
-	intervalPerShard         = 250 * time.Microsecond
+	// A stream that is up to date reads each shard once per baseInterval times the square root of its shard count, within these bounds.
+	// More shards thus cost both more requests and more delay, but neither in proportion.
+	baseInterval             = 5 * time.Millisecond
 	minInterval, maxInterval = 10 * time.Millisecond, 250 * time.Millisecond
 	// maxBatchDelay is the longest time for which Take waits.
 	maxBatchDelay = 750 * time.Millisecond
@@ -87,7 +88,7 @@ func (d *Driver) OpenStream(selection wire.FeedSelection, positions []wire.FeedP
 	shards := model.ListPrefixShards(selection.Prefix, d.cluster.ShardCount)
 	s := &Stream{
 		driver: d, id: d.context.NextTimestamp(), selection: selection, shards: shards, fetches: make([]fetch, len(shards)),
-		interval:  min(max(time.Duration(len(shards))*intervalPerShard, minInterval), maxInterval),
+		interval:  min(max(time.Duration(math.Sqrt(float64(len(shards)))*float64(baseInterval)), minInterval), maxInterval),
 		pollBytes: min(totalPollBytes/len(shards), maxMainLaneBytes),
 	}
 	d.streams = append(d.streams, s)
