@@ -2,6 +2,7 @@ package verify
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage/eventlog"
 	"github.com/edgechase/edgechase/internal/verify/history"
+	"github.com/edgechase/edgechase/internal/verify/report"
 )
 
 // feedScenario has the records of a correct consumer and restore, for a test to change. The keys a and b start at 1.
@@ -124,4 +126,47 @@ func TestFeedAndRestoreAreCheckedAgainstTheCommits(t *testing.T) {
 		})
 	}
 	runScenarioTests(t, tests)
+}
+
+// buildUnacknowledgedWrite has one commit of both keys, of whose changes a consumer receives receivedCount. editAttempt changes its record in the history.
+func buildUnacknowledgedWrite(logged model.Outcome, receivedCount int, editAttempt func(*history.Attempt)) func(*scenario) {
+	return func(s *scenario) {
+		f, finalValue := &feedScenario{scenario: s}, 1+min(receivedCount, 1)
+		s.addFeedRecord("", history.FeedRecord{Kind: history.InitialRows, Timestamp: s.now, Changes: listFeedRows(1, 1)})
+		changes := f.finishWriter(s.callCommit(1, 2, feedKeyA, feedKeyB), logged, model.OutcomeUnknown)
+		editAttempt(&s.Attempts[len(s.Attempts)-1])
+		s.addFeedRecord("", history.FeedRecord{Kind: history.Changes, Timestamp: s.now, Changes: changes[:receivedCount]})
+		s.addFeedRecord("", history.FeedRecord{Kind: history.FinalRows, Changes: listFeedRows(finalValue, 1+receivedCount/2)})
+		s.addFeedRecord("", history.FeedRecord{Kind: history.FeedEnd})
+	}
+}
+
+func TestChangesWithoutAnAcknowledgmentAreCheckedAgainstTheLogs(t *testing.T) {
+	keepAttempt := func(*history.Attempt) {}
+	for name, test := range map[string]struct {
+		build func(*scenario)
+		// expectedCounts are those of the consumer's violations and unverified findings.
+		expectedCounts [2]int
+	}{
+		"logged commit":         {buildUnacknowledgedWrite(model.OutcomeCommitted, 2, keepAttempt), [2]int{}},
+		"missed logged commit":  {buildUnacknowledgedWrite(model.OutcomeCommitted, 0, keepAttempt), [2]int{1, 0}},
+		"no commit":             {buildUnacknowledgedWrite(model.OutcomeLockLost, 0, keepAttempt), [2]int{}},
+		"half of a commit":      {buildUnacknowledgedWrite(model.OutcomeLockLost, 1, keepAttempt), [2]int{1, 0}},
+		"attempt without an ID": {buildUnacknowledgedWrite(model.OutcomeCommitted, 2, func(a *history.Attempt) { a.Txn = model.TxnID{} }), [2]int{}},
+		"another writer":        {buildUnacknowledgedWrite(model.OutcomeCommitted, 2, func(a *history.Attempt) { a.Writes = nil }), [2]int{0, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(nil)
+			test.build(s)
+			result, counts := s.checkRecording(t), [2]int{}
+			for index, found := range [][]report.Finding{result.Violations, result.Unverified} {
+				for _, finding := range found {
+					if strings.HasPrefix(finding.Message, "consumer") {
+						counts[index]++
+					}
+				}
+			}
+			require.Equal(t, test.expectedCounts, counts)
+		})
+	}
 }
