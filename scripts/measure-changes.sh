@@ -14,7 +14,8 @@ run_feedbench() { "$bin/feedbench" -config "$config" -prefix "${PREFIX:-}" "$@";
 # count_cli_changes COUNT prints the time that the command needs for the first COUNT changes after the cursor.
 count_cli_changes() {
 	local start=${EPOCHREALTIME/./}
-	head -n "$1" <("$bin/edgechase" changes --config "$config" --prefix "${PREFIX:-}" --cursor "$cursor" 2>/dev/null) >/dev/null
+	head -n "$1" <(exec "$bin/edgechase" changes --config "$config" --prefix "${PREFIX:-}" --cursor "$cursor" 2>/dev/null) >/dev/null
+	kill $! 2>/dev/null || true
 	echo "{\"changes\":$1,\"ms\":$(((${EPOCHREALTIME/./} - start) / 1000))}"
 }
 
