@@ -13,8 +13,9 @@ const (
 	// maxSpaceRatio is the size of a shard's value files, relative to their live values, above which values are relocated.
 	// Under uniform overwrites, 2 relocates a quarter of a byte for each byte written, and 1.5 almost three times that.
 	maxSpaceRatio = 2
-	// The garbage of the last two sweeps comes on top. If it exceeds 1/pendingGarbageDivisor of the live values, the ratio falls accordingly.
-	pendingGarbageDivisor = 4
+	// The garbage of pendingSweepCount sweeps comes on top. If it exceeds 1/pendingGarbageDivisor of the live values, the ratio falls accordingly.
+	// A victim is deleted two sweeps after it was measured, and a row that is overwritten behind a sweep counts twice.
+	pendingSweepCount, pendingGarbageDivisor = 2.5, 4
 )
 
 // sweep is one pass over a shard's pointers, spread over its checkpoints. It relocates the values of its victims,
@@ -72,7 +73,7 @@ func (s sweep) finish(files []valuefile.Info, toleratedBytes int64, reader *valu
 	slices.SortFunc(measured, func(left, right valuefile.Info) int {
 		return cmp.Compare(liveFractions[left.Number], liveFractions[right.Number])
 	})
-	pendingBytes := 2 * float64(sumLengths(files)-s.startBytes)
+	pendingBytes := pendingSweepCount * float64(sumLengths(files)-s.startBytes)
 	excessBytes := float64(sumLengths(retained)-toleratedBytes) - maxSpaceRatio*liveDiskBytes + max(pendingBytes-liveDiskBytes/pendingGarbageDivisor, 0)
 	// Even if all writes of the pause are deletions, they cannot bring the files to maxSpaceRatio.
 	pausedShare := min(max(-excessBytes/max(maxSpaceRatio*liveDiskBytes, 1), 0), 1.0/maxSpaceRatio)

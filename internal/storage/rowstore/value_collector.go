@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	// A checkpoint visits minSweptRows stored rows, and more in proportion to its own rows and bytes.
+	// A checkpoint visits stored rows in proportion to its own rows and bytes, and at least minSweptRows.
 	// So a sweep ends before a quarter of the rows are overwritten, and takes a small part of the checkpoints' time.
 	minSweptRows         = 4096
 	sweptRowsPerRow      = 4
-	writtenBytesPerSwept = 256
+	writtenBytesPerSwept = 384
 	// It also passes rows without a pointer, of inlineSweepRatio times its own bytes, or
 	// more, so that it passes all of them before half of the large values are overwritten.
 	inlineSweepRatio = 2
@@ -105,7 +105,7 @@ func (v *shardValues) newCollector(rows *stagedFile, written *layer, canRead boo
 
 // computeDueRows returns the number of stored rows that the checkpoint of written must visit.
 func (s *Store) computeDueRows(written *layer) int {
-	return s.minSweptRows + sweptRowsPerRow*written.rows.entryCount + written.rows.usedBytes/writtenBytesPerSwept
+	return max(s.minSweptRows, sweptRowsPerRow*written.rows.entryCount+written.rows.usedBytes/writtenBytesPerSwept)
 }
 
 // planScan opens c.stored and sets its limits, unless an earlier step has done this checkpoint's work.
