@@ -132,8 +132,9 @@ func TestStarvedLeaderHandsOverWithItsLocks(t *testing.T) {
 			r.runFor(2 * time.Second)
 			require.Zero(t, r.countBalancingMoves())
 			starved, startTime := r.listLeaders()[0], r.now
-			starved.stolenPercent = 65
-			require.True(t, r.pollUntil(1500*time.Millisecond, func() bool { return !slices.Contains(r.listLeaders(), starved) }))
+			r.sampleTunnelsPeriodically()
+			starved.setStealTime(65)
+			require.True(t, r.pollUntil(time.Second, func() bool { return !slices.Contains(r.listLeaders(), starved) }))
 			t.Logf("handed over after %v", r.now-startTime)
 			r.runFor(5 * time.Second)
 			t.Logf("%d moves, leaders %v", r.countBalancingMoves(), r.listLeaderCounts())
