@@ -49,3 +49,19 @@ A table is moved once its last entries are applied, and their acknowledgments wa
 
 In that late cycle, one shard of 100 left 0.6 s after the others. That a failed attempt of the balancer delayed it is an inference, and a unit test shows only that it could.
 The node is still avoided only after 1.35 s, which is what leaves no margin.
+
+## Still late: very slow machines
+
+A leader whose machine suddenly loses 65% hands over after 0.4-0.65 s, by the balancer's fast relief. Before that existed it took 1.5 s, by avoidance, because its tunnel saturates before its loop.
+
+`simulate scale --nodes 24 --shards 10 --rate 1000 --packet-us 300 --faulty-nodes 1 --steal-percent 65 --stall-ms 400 --faults power-loss,partition` has machines with a third of the measured speed.
+It violates P3 in about a third of the seeds, and never P9. Five traces each had a machine with 40-61% steal time that could not hand over. Each change below removes one such cause, and ran on seeds 1 to 18:
+
+| Cause | Change | Seeds with P3 | Mean of the longest cycle, s |
+|---|---|---|---|
+| | None | 7 | 1.80 |
+| The balancer waits for a moment without a resolution, which a starved resolver never has | Relief behind a packet queue cancels resolutions | 5 | 1.52 |
+| After a heal, a target must be healthy for 3 s | That, and 0.2 s for a starved leader | 6 | 1.84 |
+| A starved replica wins an election, stays for the reclaim period, and runs the sweeps of other shards | The first, and it campaigns last | 6 | 1.75 |
+
+Any change redraws the whole run, and the standard error is about 0.2 s. So no gain was shown, and none was kept.
