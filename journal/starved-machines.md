@@ -55,7 +55,7 @@ The node is still avoided only after 1.35 s, which is what leaves no margin.
 A leader whose machine suddenly loses 65% hands over after 0.4-0.65 s, by the balancer's fast relief. Before that existed it took 1.5 s, by avoidance, because its tunnel saturates before its loop.
 
 `simulate scale --nodes 24 --shards 10 --rate 1000 --packet-us 300 --faulty-nodes 1 --steal-percent 65 --stall-ms 400 --faults power-loss,partition` has machines with a third of the measured speed.
-It violates P3 in about a third of the seeds, and never P9. Five traces each had a machine with 40-61% steal time that could not hand over. Each change below removes one such cause, and ran on seeds 1 to 18:
+It violates P3 in about a third of the seeds, and never P9. In six traces, a leader with over 40% steal time stayed for a second or more. Each change below removes one such cause, and ran on seeds 1 to 18:
 
 | Cause | Change | Seeds with P3 | Mean of the longest cycle, s |
 |---|---|---|---|
