@@ -97,6 +97,7 @@ func (p *commitPrimary) handleDecisionAck(ack *wire.DecisionAck) {
 	if !exists {
 		return
 	}
+	p.env.router.MarkAlive(ack.Shard) // The decision would otherwise be followed by a query of its route.
 	if pending = slices.DeleteFunc(pending, func(shard model.ShardID) bool { return shard == ack.Shard }); len(pending) > 0 {
 		p.unacknowledged.Set(ack.Txn, pending)
 	} else {

@@ -1,7 +1,11 @@
 package shard
 
 import (
+	"slices"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/deadlock"
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -103,6 +107,25 @@ func TestDecisionIsKeptUntilAcknowledged(t *testing.T) {
 	for range 2 {
 		h.requireReplies(&wire.DecisionAck{Txn: txn.id, Shard: remoteShard})
 		h.requireNoState()
+	}
+}
+
+func TestAcknowledgedDecisionCausesNoQueryOfItsRoute(t *testing.T) {
+	for _, isAcknowledged := range []bool{false, true} {
+		h := newProtocolHarness(t)
+		txn := h.lockRow()
+		request := h.makeCommitRequest(txn, localShard, "value")
+		request.Participants = []model.ShardID{remoteShard}
+		h.requireReplies(request)
+		h.applyProposals()
+		if isAcknowledged {
+			h.deliver(&wire.DecisionAck{Txn: txn.id, Shard: remoteShard})
+		}
+		for range 10 {
+			h.advanceTime(100 * time.Millisecond)
+		}
+		hasQuery := slices.ContainsFunc(h.takeAllSent(), func(sent wire.Envelope) bool { return sent.Kind == wire.KindLeaderQuery })
+		require.Equal(t, !isAcknowledged, hasQuery)
 	}
 }
 

@@ -125,14 +125,19 @@ func (h *protocolHarness) deliver(message wire.Message) {
 	h.replica.set.Flush()
 }
 
-// takeSent returns the messages since the last call, except for those of routing and liveness sweeps.
-func (h *protocolHarness) takeSent() (sent []wire.Envelope) {
+// takeAllSent returns the messages since the last call.
+func (h *protocolHarness) takeAllSent() (sent []wire.Envelope) {
 	h.replica.context.DrainFrames(func(_ model.NodeID, _ wire.Lane, frame []byte) {
 		var err error
 		_, sent, err = wire.ParseFrame(slices.Clone(frame), sent)
 		require.NoError(h.t, err)
 	})
-	return slices.DeleteFunc(sent, func(envelope wire.Envelope) bool {
+	return sent
+}
+
+// takeSent is takeAllSent without the messages of routing and liveness sweeps.
+func (h *protocolHarness) takeSent() []wire.Envelope {
+	return slices.DeleteFunc(h.takeAllSent(), func(envelope wire.Envelope) bool {
 		return slices.Contains([]wire.Kind{wire.KindLeaderInfo, wire.KindLeaderQuery, wire.KindLivenessQuery, wire.KindLivenessPing}, envelope.Kind)
 	})
 }
