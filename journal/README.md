@@ -366,6 +366,7 @@ Add each new entry under its subject. A test in `internal/harness/manualtest` fa
 - [CPU per commit](cpu-per-commit.md)
 - [The uncontended path](uncontended-path.md)
 - [What a busy node can batch](saturated-loops.md)
+- [The work of a commit, and what removing it gains](work-per-commit.md)
 - [A busy node runs on common ticks](node-ticks.md)
 - [The passes over a value's bytes](value-passes.md)
 - [CPU per Raft entry, and failover time](raft-cost.md)

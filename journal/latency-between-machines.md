@@ -47,7 +47,7 @@ Each had one or two runs of 24-30 s. The unchanged binary's commit p50 ranged fr
 | A loop's load includes its admission backlog, or its node's lag | No fewer late transfers |
 | No commit waits for a lagging follower | Three of twelve nodes fell 9-26 s behind, and 31% of a window was late |
 
-**Not built: staging every member of a chain.** A reader of another shard's staged value is not staged, so every second hop waits for a prepare: 2.5 round trips and a sync
+**Not built then: staging every member of a chain** ([later](staged-commits.md#longer-runs-of-staged-members) seven of eight). A reader of another shard's staged value is not staged, so every second hop waits for a prepare: 2.5 round trips and a sync
 on average, instead of 1.5. But staging would run ahead of the commits, and one fault could then end a hundred members of a chain.
 
 ## The first seconds

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Builds a release archive with a static binary, and its SHA-256 file. Prints the archive's path.
+# The profile from scripts/record-release-profile.sh guides the compiler, which adds about six minutes of CPU time to a first build.
 #
 # Usage: scripts/build-release.sh [OUTPUT_DIRECTORY]   (default: dist in the checkout)
 #
@@ -16,7 +17,7 @@ name=edgechase-$version-$(go env GOOS)-$(go env GOARCH)
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 
-CGO_ENABLED=0 go build -trimpath -ldflags "-w -X $(go list -m)/internal/base/version.release=$version" \
+CGO_ENABLED=0 go build -trimpath -pgo=cmd/edgechase/release.pgo -ldflags "-w -X $(go list -m)/internal/base/version.release=$version" \
 	-o "$staging_directory/$name/edgechase" ./cmd/edgechase
 git ls-files -z LICENSE README.md deploy docs 'api/*.proto' | xargs -0 cp --parents -t "$staging_directory/$name"
 

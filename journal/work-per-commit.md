@@ -1,0 +1,95 @@
+# The work of a commit, and what removing it gains
+
+## Problem
+
+[Tuning](uncontended-path.md) had left the messages, commands and round trips of a commit unchanged, and the profile flat. Which of them can a different design remove, and what would that gain?
+
+## The count
+
+`gollard` with documents at ae4a76d0, with a temporary counter at each site, in one run of 12 s each. Five nodes had 60 shards and 10,000 transactions a second, and 25 nodes had 50 and 3,000.
+The generator uses `AsyncTxn`. `Txn` drives the same state machine and sends the same calls. With `--pipeline`, steps without a sleep between them are one call, as in `RunSteps`.
+
+| Per commit | Five nodes | Five, pipelined | 25 nodes |
+|---|---|---|---|
+| Client calls, each with a reply | 4.1 | Not counted | 4.1 |
+| Lock requests, each with a reply: to the own loop; to another node | 2.52; 0.53 | 1.21; 0.52 | 2.39; 0.66 |
+| Commit requests, each with a reply: likewise | 1.09; 0.48 | 1.09; 0.48 | 0.99; 0.58 |
+| Decisions, each with an acknowledgment | 0.25 | 0.25 | 0.25 |
+| Separate releases | 0.02 | 0.02 | 0.03 |
+| Notices of waits; messages of the detector; intents and their answers | 0.27; 0.34; 0.08 | 0.30; 0.45; 0.08 | 0.38; 0.54; 0.13 |
+| Raft appends and responses | 5.0 | 4.7 | 4.2 |
+| Heartbeats and responses, of which about 0.6 confirm read-only votes | 0.78 | 0.78 | 1.24 |
+| Route queries, each with an answer | 0.005 | 0.005 | 0.23 |
+| Raft entries | 1.21 | 1.10 | 1.28 |
+| Commands: commit; prepare, its commit and the forgetting of the decision, each; clock; others | 1; 0.25; 0.06; 0.05 | The same | The same |
+| Event records: grants; releases; prepares; waits; others | 3.04; 1.72; 0.25; 0.16; 0.09 | The same | The same |
+| Timers, the periodic ones included | 0.31 | 0.34 | 1.9 |
+
+Each entry also has a clock bound and the ended tokens. A build with coverage counters ran 24,500 statements of this repository per commit, probed a hash table 73 times, and allocated 36 objects.
+Encoding and decoding were 5,500 of those statements, the coordinator 2,600, the shard 2,000, the row store 2,000 and replication 1,900.
+
+So releases already ride on commit requests, and the commands that end a prepare on later entries. **A large cluster is nearly as local as a small one,** because the client begins on the loop of its first shard.
+Only 22% and 27% of the requests leave that loop.
+
+## Upper bounds
+
+Each option was first built incorrectly, behind a switch that all nodes changed every 0.7 s, as in [saturated-loops.md](saturated-loops.md#method). Figures are medians of 8 to 14 windows on 12 cores, and two of one setting differ by up to 3%.
+
+| Change of the CPU time per commit | Small rows, closed loop | Documents, closed loop | `gollard` | Kept |
+|---|---|---|---|---|
+| **A loop's messages to itself run after each slice, and after the flush** | -1 to -4% | -4% | 0 to -2% | Yes |
+| Those calls as function calls, without encoding, queue or prefetch | -3% | -2% | +1% | No |
+| The same, and a group of client calls prefetches its shards' state | -6% | -7% | 0% | No |
+| No stored decision, acknowledgment or command to forget it | | | +2 to +5% | No |
+| Read-only votes under the lease, without heartbeats | | | -3%, and commit calls 16% shorter | No |
+| Their heartbeats on the main lane, in the packets of the appends | | | 0% | No |
+
+The first three rows are alternatives, on three nodes. The others ran on five nodes whose loops have common ticks.
+
+**Wrong guess: messages are the cost.** They are over a third of the statements, but a call to the own loop gains two points over the first row. `BenchmarkCommit` agrees: a pipelined transfer has 6.0 messages instead of 9.3, and takes 27.7 µs instead of 28.3.
+The time is in the first touch of a shard's, a transaction's or a row's state, and that does not depend on how the request arrives.
+Function calls would also make coordinator and shard reenter each other, and every deferral would have to encode its message.
+
+**The first row gains by larger entries,** with 20-33% fewer Raft messages. A lock call took three rounds, and on a busy loop three iterations, each of which ended the wait for the next. It now takes one.
+An [earlier attempt](uncontended-path.md#not-kept) had gained nothing. Here the loop's own messages have their own frame, so that sending it wakes no other loop.
+
+Three options were rejected from the profile of `gollard`, without a build:
+
+| Option | Its whole share |
+|---|---|
+| One record instead of the shard's stores of restrictions, refusals, tokens, digests, decisions, commits and watermarks | About 2%. A commit must still add its ID, its digest and its token. |
+| Tokens, serials and detector state only from the first wait | Under 1%. The first two are counters, and the third already begins there. |
+| Pooled waiters | 0.5 of 6.3 KB that a commit allocates. All allocation and collection take 3%. |
+
+## A read of one row
+
+A read-only commit takes the client's round trip and a round of heartbeats. **P5 does not allow dropping the second:** a leader whose clock hides a pause would vouch for an old value, as it [once did](hidden-pauses.md).
+A lock that is rolled back already is a read under the lease, in one round trip, and promises no more than that.
+Not built: a client that asks the leader for the row and a follower for its term, at the same time. That is one round trip without clocks.
+
+## Packets in a large cluster
+
+40 nodes and 40 shards at 1,200 a second have as many transactions for each pair of nodes as 400 at the peak. Nearly every message is then a frame of its own. One run each; the frames include periodic ones.
+
+| Per commit | Route queries and answers | Frames: main lane; control lane | Kept |
+|---|---|---|---|
+| Before | 0.55 | 8.84; 4.58 | |
+| **An acknowledgment shows that the participant's leader is alive** | 0.18 | 8.92; 4.17 | Yes |
+| And it waits up to 200 ms for another frame to its node | 0.19 | 8.78; 4.17 | No |
+
+A decision made the router watch its route, and nothing ended that before the query. A longer wait would let more acknowledgments share a frame, but bring the query back.
+
+## Round trips
+
+A hop of a chain of waits now takes 1.75 round trips instead of 2.5; see [staged-commits.md](staged-commits.md#longer-runs-of-staged-members).
+
+## The layout of the code
+
+Four clusters of three nodes ran at the same time on eight cores each of a quiet machine, and changed cores between runs. Medians of the CPU time per commit, relative to the plain binary:
+
+| | Small rows, closed loop, eight runs | `gollard` with documents, overloaded, four runs | Kept |
+|---|---|---|---|
+| Huge pages under the code and the constants, by `MADV_COLLAPSE` | 1.01 | 1.03 | No |
+| **Profile-guided optimization** | 0.95 | 1.01 | In release archives |
+
+`go build` does not use the profile, because each first build would take six more minutes of CPU time.
