@@ -29,3 +29,27 @@ At a lower rate, or with more nodes per rebuild, the sources have more to spare;
 **Failed attempt: no such minimum during a copy.** On four other machines at 9,000 a second, the copy still ran at 92-119 MiB/s, so the change was reverted. That run was worse for another reason, and left a backlog:
 one machine led no shard from the start, so two served nearly all misses. One of those then had 22 leaders and reads of 5-10 ms at its cap, while others had 13 and 5 leaders, and reads of 1-3 ms.
 The balancer ignored read operations then. [A rebuild beside cache misses](copies-beside-misses.md) has the changes that followed.
+
+## Eight machines, with the pacer
+
+**Question.** Do the [read load, the pacer and the warm-up](copies-beside-misses.md) keep the transfers on time during a rebuild, with real page caches and capped disks?
+
+**Answer.** In two of three runs they do, but **no run was sustained.** In the third, a fifth of the transfers were late for 30 s.
+
+Eight machines of 4 cores at ea743173, with 80 shards, 20 million rows and 40 parts; the caps, the load and the 1 GiB are those above. A transfer took about 0.7 reads, so the disks allow about 33,000 a second.
+One node was killed at 30 s and returned at 50 s with an empty page cache. Another returned empty at 90 s. The runs followed each other on one store, which grew because overwritten values had not yet been collected.
+
+| | First | Second | Third |
+|---|---|---|---|
+| Rows per node at the end | 5.3 GB | 6.3 GB | 7.2 GB |
+| Offered, a second; duration | 19,000; 190 s | 19,000; 190 s | 17,000; 170 s, after 30 s of other keys |
+| Late at the start | No part | **31%** of the first window | 0.7% |
+| Late after the reboot | No part | **1.5%** of the window from 70 s | **2.5%** of that window |
+| Late during the rebuild | 3 parts had 1.1-2.9% of one window; the sum was not recorded | At most 0.4% | **32, 21 and 15%** from 100 s |
+| The rebuild took about | 48 s | 60 s | Over 80 s |
+| The other nodes' reads during it, a second | 1,200-2,400 | 1,700-2,500 | 700-3,000 |
+| `verify` | Not run | Passes | Passes |
+
+Three other parts of the first run had 1.1-3.8% late in the last window. All transactions committed, and all final reads matched.
+In the third run, single nodes nearly stopped reading for 10 s while others reached their cap, and at the end two led 0 and 4 shards and the others 12 or 13.
+So leaders left nodes for some other load, and the disks of the rest could not take their misses. The nodes' logs were not kept, so that cause is inferred.

@@ -26,6 +26,15 @@ type Sustained struct {
 	IsSustained bool `json:"is_sustained"`
 	// Reasons is empty if IsSustained.
 	Reasons []string `json:"reasons"`
+	// Windows has each stream's counts, so that those of a load's parts can be added.
+	Windows map[string]StreamWindows `json:"windows"`
+}
+
+// StreamWindows counts a stream's transactions by the window of their scheduled arrival, without the seconds that a fault exempts.
+type StreamWindows struct {
+	LimitSeconds float64  `json:"limit_seconds"`
+	Arrivals     []uint64 `json:"arrivals"`
+	Late         []uint64 `json:"late"`
 }
 
 // streamTimeline counts the transactions of one stream by second.
@@ -51,14 +60,13 @@ func (t *streamTimeline) addTransaction(transaction *trace.Transaction, outcome 
 	}
 }
 
-// checkLatency returns an empty string if every window meets the stream's limit.
-func (t *streamTimeline) checkLatency(faultTimes []time.Duration) string {
+// countWindows applies the stream's limit.
+func (t *streamTimeline) countWindows(faultTimes []time.Duration) StreamWindows {
 	late, limit := &t.late, latencyLimit
 	if t.isSlow {
 		late, limit = &t.veryLate, slowLatencyLimit
 	}
-	var windowCount, failedCount, worstStart int
-	var worstShare float64
+	windows := StreamWindows{LimitSeconds: limit.Seconds()}
 	for start := 0; start < len(t.arrivals.counts); start += windowSeconds {
 		var arrivalCount, lateCount uint64
 		for second := start + 1; second <= start+windowSeconds; second++ {
@@ -66,19 +74,29 @@ func (t *streamTimeline) checkLatency(faultTimes []time.Duration) string {
 				arrivalCount, lateCount = arrivalCount+t.arrivals.getCount(second), lateCount+late.getCount(second)
 			}
 		}
-		windowCount++
-		share := computeRatio(float64(lateCount), float64(arrivalCount))
+		windows.Arrivals, windows.Late = append(windows.Arrivals, arrivalCount), append(windows.Late, lateCount)
+	}
+	return windows
+}
+
+// checkLatency returns an empty string if every window meets the limit.
+func (w *StreamWindows) checkLatency() string {
+	var failedCount, worstStart int
+	var worstShare float64
+	for index, arrivalCount := range w.Arrivals {
+		share := computeRatio(float64(w.Late[index]), float64(arrivalCount))
 		if share > maxLateShare {
 			failedCount++
 		}
 		if share > worstShare {
-			worstShare, worstStart = share, start
+			worstShare, worstStart = share, index*windowSeconds
 		}
 	}
 	if failedCount == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%d of %d windows were late; in that from %d s, %.1f%% did not commit within %v", failedCount, windowCount, worstStart, 100*worstShare, limit)
+	return fmt.Sprintf("%d of %d windows were late; in that from %d s, %.1f%% did not commit within %v",
+		failedCount, len(w.Arrivals), worstStart, 100*worstShare, time.Duration(w.LimitSeconds*float64(time.Second)))
 }
 
 // isExempt reports whether second, from 1, has a fault or is one of the next windowSeconds - 1.
@@ -118,10 +136,12 @@ func (s *statistics) evaluateSustained(summary *Summary, faultTimes []time.Durat
 	if summary.Clients > 0 || scheduledSeconds < 2*windowSeconds-1 { // The last arrival precedes the end of the duration.
 		return nil
 	}
-	reasons := []string{}
+	reasons, windowsByStream := []string{}, map[string]StreamWindows{}
 	for index, name := range s.streams.names {
 		timeline := &s.streamTimelines[index]
-		for _, reason := range []string{timeline.checkLatency(faultTimes), timeline.checkBacklog(scheduledSeconds, faultTimes)} {
+		windows := timeline.countWindows(faultTimes)
+		windowsByStream[name] = windows
+		for _, reason := range []string{windows.checkLatency(), timeline.checkBacklog(scheduledSeconds, faultTimes)} {
 			if reason != "" {
 				reasons = append(reasons, fmt.Sprintf("stream %q: %s", name, reason))
 			}
@@ -130,5 +150,5 @@ func (s *statistics) evaluateSustained(summary *Summary, faultTimes []time.Durat
 	if summary.Committed < summary.Transactions {
 		reasons = append(reasons, fmt.Sprintf("%d transactions did not commit", summary.Transactions-summary.Committed))
 	}
-	return &Sustained{IsSustained: len(reasons) == 0, Reasons: reasons}
+	return &Sustained{IsSustained: len(reasons) == 0, Reasons: reasons, Windows: windowsByStream}
 }

@@ -50,6 +50,7 @@ func TestSustained(t *testing.T) {
 			require.InDelta(t, 36+test.getLatency(36*time.Second).Seconds(), summary.Finish.NinetyPercentSeconds, 0.1)
 			result := collected.evaluateSustained(&summary, test.faultTimes)
 			require.Equal(t, test.expectedReason == "", result.IsSustained, result.Reasons)
+			require.EqualValues(t, windowSeconds*time.Second/interval, result.Windows["transfer"].Arrivals[3])
 			if !result.IsSustained {
 				require.Len(t, result.Reasons, 1)
 				require.Contains(t, result.Reasons[0], test.expectedReason)
