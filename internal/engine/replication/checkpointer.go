@@ -9,9 +9,9 @@ import (
 const (
 	// checkpointTicks is the mean interval between the checkpoints of a replica that applies entries.
 	checkpointTicks = 250
-	// checkpointBytes is the mean size of the writes that start a checkpoint earlier, unless memory is short.
-	checkpointBytes = 2 << 20
-
+	// maxCheckpointBytes of writes start a checkpoint earlier. Larger ones cost less per row, but those of 240 replicas would
+	// fill half of the default log, and each would stall a volume that is throttled in time slices. See journal/value-passes.md.
+	maxCheckpointBytes = 3584 << 10
 	// maxReplicaLogBytes bounds the applied entries that stay in memory for replicas that lag. Older ones move to the retained log.
 	maxReplicaLogBytes = 64 << 20
 	// relocationTicks is the least interval between two relocations of a replica's entries.
@@ -37,6 +37,8 @@ type checkpointer struct {
 	durable                    position
 	nextTick, intervalTicks    int
 	isWriting, hasCheckpointed bool
+	// isLimitedBySize means that the size of its writes started the last checkpoint, and that the replica has not been idle since.
+	isLimitedBySize bool
 	// releasedIndex is the last result of retention.Log.Release.
 	releasedIndex      uint64
 	nextRelocationTick int
@@ -55,11 +57,18 @@ func (c *checkpointer) scheduleNext() {
 		tickCount = 1 + c.env.context.Random.IntN(tickCount)
 	}
 	c.nextTick, c.intervalTicks = c.env.tickCount+tickCount, tickCount
+	c.isLimitedBySize = false
 }
 
 // computeMaxDirtyBytes keeps the dirty rows of a loop's replicaCount replicas below the store's debt, even if all have their longest interval.
+// It is random from a third of its maximum on, or from three quarters once earlier checkpoints have staggered the replicas.
 func (c *checkpointer) computeMaxDirtyBytes(replicaCount int) int {
-	return min(memorybudget.DirtyRows.GetBytes()/2/c.env.context.LoopCount/replicaCount, checkpointBytes) * c.intervalTicks / checkpointTicks
+	const maxIntervalTicks, staggeredShare = checkpointTicks * 3 / 2, 5.0 / 8
+	share := float64(c.intervalTicks) / maxIntervalTicks
+	if c.isLimitedBySize {
+		share = staggeredShare + (1-staggeredShare)*share
+	}
+	return int(share * float64(min(memorybudget.DirtyRows.GetBytes()/4*3/c.env.context.LoopCount/replicaCount, maxCheckpointBytes)))
 }
 
 // runRound must not run while a snapshot is installed, which may move durable back.
@@ -81,7 +90,10 @@ func (c *checkpointer) runRound(replicaCount int) {
 	case c.isWriting:
 	case c.durable.Index < c.log.state.truncated.Index && c.log.applied.Index >= c.log.state.truncated.Index:
 		c.startCheckpoint() // A repair has installed rows that the log on disk does not continue.
-	case c.env.tickCount >= c.nextTick, c.applier.rows.GetDirtyBytes() >= c.computeMaxDirtyBytes(replicaCount):
+	case c.applier.rows.GetDirtyBytes() >= c.computeMaxDirtyBytes(replicaCount):
+		c.startCheckpoint()
+		c.isLimitedBySize = true
+	case c.env.tickCount >= c.nextTick:
 		c.startCheckpoint()
 	case reclaimIndex > c.durable.Index && c.env.syncs.store.GetDebt() <= c.env.syncs.log.GetDebt():
 		// One segment holds entries of all replicas. If all began at once, that backlog would stop the writers while the log still has room.
