@@ -95,7 +95,9 @@ func (h *handle) submitRecords(waiter *handle) {
 	log := h.log
 	log.mutex.Lock()
 	log.pending.records = append(bufferpool.Grow(log.pending.records, len(h.records)), h.records...)
-	log.pending.parts = append(log.pending.parts, submittedPart{end: len(log.pending.records), waiter: waiter})
+	if waiter != nil {
+		log.pending.waiters = append(log.pending.waiters, waiter)
+	}
 	if waiter != nil && h.isUrgent {
 		h.isUrgent = false
 		log.pacer.interrupt.Notify()

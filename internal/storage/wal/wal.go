@@ -58,7 +58,6 @@ type Log struct {
 	cancelScrub context.CancelFunc
 	wake        wakeup.Signal
 	pacer       pacer
-	limit       batchLimit
 	logger      *slog.Logger
 	losses      map[model.ShardID]storage.LogLoss // immutable
 
@@ -67,16 +66,10 @@ type Log struct {
 	recovered map[model.ShardID]recoveredShard
 }
 
-// submittedPart is one call of handle.submitRecords. A batch ends only between two parts.
-type submittedPart struct {
-	end    int     // in submission.records
-	waiter *handle // nil unless the call came from Sync
-}
-
-// submission collects the input of the next batch, or of several on a slow disk.
+// submission collects the input of one batch.
 type submission struct {
 	records      []byte
-	parts        []submittedPart
+	waiters      []*handle // one element per Sync call
 	isLast       bool
 	needsSummary bool
 }
@@ -185,7 +178,7 @@ func (l *Log) runWriter() error {
 	for !current.isLast {
 		<-l.wake
 		l.mutex.Lock()
-		current, l.pending = l.pending, submission{records: resetBuffer(current.records), parts: current.parts[:0]}
+		current, l.pending = l.pending, submission{records: resetBuffer(current.records), waiters: current.waiters[:0]}
 		l.pacer.clearInterrupt()
 		l.mutex.Unlock()
 		startTime := time.Now()
@@ -193,7 +186,16 @@ func (l *Log) runWriter() error {
 		if current.needsSummary && !hasSummary {
 			time.AfterFunc(summaryDelay, l.requestSummary)
 		}
-		if err := l.writeSubmission(current, hasSummary); err != nil {
+		// Even an empty batch tells damage to the previous one from a torn write.
+		if len(current.records) > 0 || current.needsSummary {
+			if err := l.writer.writeBatch(current.records, hasSummary); err != nil {
+				return err
+			}
+		}
+		for _, waiter := range current.waiters {
+			waiter.completeSync()
+		}
+		if err := l.writer.updateCatalog(current.records); err != nil {
 			return err
 		}
 		isSummaryScheduled = isSummaryScheduled && !hasSummary
@@ -209,35 +211,6 @@ func (l *Log) runWriter() error {
 	}
 	// After a final summary, damage to the last records cannot be mistaken for a torn write.
 	return l.writer.writeBatch(nil, true)
-}
-
-// writeSubmission completes each Sync as soon as its records are durable.
-func (l *Log) writeSubmission(submitted submission, hasSummary bool) error {
-	parts, start := submitted.parts, 0
-	for isFirst := true; isFirst || len(parts) > 0; isFirst = false {
-		end, partCount, limit := start, 0, l.limit.computeBytes(len(submitted.records))
-		for ; partCount < len(parts) && (end-start < limit || parts[partCount].end == end); partCount++ {
-			end = parts[partCount].end
-		}
-		records, startTime := submitted.records[start:end], time.Now()
-		// Even an empty batch tells damage to the previous one from a torn write.
-		if len(records) > 0 || submitted.needsSummary {
-			if err := l.writer.writeBatch(records, hasSummary && isFirst); err != nil {
-				return err
-			}
-		}
-		l.limit.recordWrite(len(records), time.Since(startTime))
-		for _, part := range parts[:partCount] {
-			if part.waiter != nil {
-				part.waiter.completeSync()
-			}
-		}
-		if err := l.writer.updateCatalog(records); err != nil {
-			return err
-		}
-		parts, start = parts[partCount:], end
-	}
-	return nil
 }
 
 func (l *Log) requestSummary() {
