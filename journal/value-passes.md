@@ -67,6 +67,33 @@ These were rejected by arithmetic from the figures above, and not built:
 | The log is the value store | About 10, and a third of the bytes | Its frames must shrink to 8 KiB, which doubles their cost. Sweeps and relocations remain, and copies, backups and damage would span shards. |
 | Each value is compressed once, with a dictionary | None | The only library with a dictionary and entropy coding takes 11 µs per KB, as much as all six passes. |
 
+## Against 0fdc673b
+
+`gollard` with documents on 5 million rows, 70,000 a second offered for 79 s, on five nodes and 32 cores; three alternated runs without `verify`. The later version has [ticks](node-ticks.md), the changes above, and those of the transaction path until then.
+The host withheld 2 to 15% of the CPU time.
+
+| 0fdc673b; later | Commits a second | Server CPU, µs | Written, KB | Resident memory of all nodes, GB |
+|---|---|---|---|---|
+| Seconds 8 to 22 | 46,000-70,000; 66,000-69,000 | 276-377; 260-283 | 6.4-8.6; 7.1-7.4 | 10.1-11.4; 8.6-9.3 |
+| Seconds 58 to 77 | 48,000-55,000; **44,000-45,000** | 348-384; 367-376 | 6.5-6.6; **7.5-7.9** | 15.4-15.8; **19-27** |
+| Seconds 8 to 77 | 52,000-57,000; 53,000-57,000 | 337-355; 304-319 | 6.5-7.5; 7.0-7.4 | |
+
+**The goals of 0.75 times the CPU time and 1.2 times the rate are missed.** The ratio over the whole runs is 0.86, and in the only pair in which both versions kept up with the load at first, it was 1.03.
+Late in each run both wrote 315 to 360 MB a second, so the shared disk probably limited them. 0fdc673b then changes to Zstandard, and writes a seventh fewer bytes. The memory was not isolated.
+
+## Overload
+
+`shard-writes-1000B-200%` of `measure-overload.sh`, in three runs with all versions at once on 8 cores each. In the experiment, the log divided a backlog into batches of 20 ms, so that a sync of the event log could pass.
+Its code is in the commit "Divide the backlog of a throttled disk among several log batches".
+
+| | Cycle p99, ms | Bystanders' p99, ms | Peak memory, MiB | Runs that pass |
+|---|---|---|---|---|
+| 0fdc673b | 56, 41, 56 | 125, 76, 65 | 398-499 | 2 |
+| Later | 122, 151, 141 | 244, 133, 224 | 474-694 | 2 |
+| With divided batches; not kept | 153, 54, 78 | 349, 145, 167 | 482-611 | 2 |
+
+Cycles thus still take about 2.5 times as long as at 0fdc673b. The additional memory of one heap profile was 150 MB of dirty rows, not the row cache: the log takes more of the disk, and checkpoints wait until their backlog reaches 128 MiB.
+
 ## What stands in the way
 
 - Compression takes 8% of a node on one machine and 15% on another, at the speed of the library. Half of a value block's time builds its Huffman tables, which the library cannot share between blocks.
