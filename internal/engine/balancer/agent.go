@@ -163,8 +163,11 @@ func (a *Agent) measureLoad(elapsed time.Duration) float64 {
 }
 
 func (a *Agent) handOver(shard model.ShardID, target model.NodeID, cause reason, deadline time.Duration) {
-	switch context := a.options.Context; {
-	case a.options.Tables.IsCheapToMove(shard) && !a.options.Tables.IsResolving(shard):
+	// A small machine with a packet queue is never without a resolution, and a spare node finishes those sooner.
+	context, cluster := a.options.Context, a.options.Cluster
+	cancelsResolutions := cause == reasonRelief && context.NetworkDelay >= overloadDelay && len(cluster.Nodes) > cluster.ShardCount
+	switch {
+	case a.options.Tables.IsCheapToMove(shard) && (cancelsResolutions || !a.options.Tables.IsResolving(shard)):
 		if a.options.Replicas.HandOver(shard, target) {
 			a.moveCounts[cause]++
 			a.overload.removeShard(a.rates[shard].work/max(a.work, 1), context.Now())

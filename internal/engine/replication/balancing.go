@@ -9,6 +9,15 @@ import (
 // minHealthyTicks is how long a voter must be healthy, in one term, before it is a target of package balancer. So a shard that has moved stays that long.
 const minHealthyTicks = 30
 
+// minUrgentHealthyTicks replaces minHealthyTicks if the leader needsUrgentHandovers, and the voter has no timeout extension.
+const minUrgentHealthyTicks = 2
+
+// needsUrgentHandovers reports a starved node in a cluster of small machines. The backlog of a heal
+// fills its packet queue at once, so its moves for the balancer take as few round trips as those of an avoided node.
+func (e *environment) needsUrgentHandovers() bool {
+	return e.hasSpareNodes() && e.getTimeoutExtension() > 0
+}
+
 // ListLedShards implements balancer.Replicas.
 func (h *Host) ListLedShards(yield func(shard model.ShardID, targets []model.NodeID) bool) {
 	for _, r := range h.replicas.open {
@@ -35,7 +44,7 @@ func (h *Host) HandOver(shard model.ShardID, target model.NodeID) (isStarted boo
 	if r == nil || r.driver.leadership == nil || !slices.Contains(r.driver.leadership.listBalancingTargets(), target) {
 		return false
 	}
-	r.driver.leadership.handovers.startHandover(handoverPlan{target: target})
+	r.driver.leadership.handovers.startHandover(handoverPlan{target: target, isAvoided: h.env.needsUrgentHandovers()})
 	return true
 }
 
@@ -45,6 +54,10 @@ func (l *leadership) listBalancingTargets() []model.NodeID {
 	}
 	members := &l.log.membership
 	return l.followers.selectNodes(members.Desired, func(f *follower) bool {
-		return f.isCaughtUp && f.healthyTicks >= minHealthyTicks && slices.Contains(members.Voters, f.node)
+		minTicks := minHealthyTicks
+		if l.env.needsUrgentHandovers() && f.timeoutExtension == 0 {
+			minTicks = minUrgentHealthyTicks
+		}
+		return f.isCaughtUp && f.healthyTicks >= minTicks && slices.Contains(members.Voters, f.node)
 	})
 }

@@ -38,6 +38,9 @@ func (t *leaderTransfer) start(target model.NodeID) {
 	}
 	t.target, t.isTimeoutNowSent, t.isEarlyTimeoutNowSent = t.replaceSilentTarget(target), false, false
 	t.expiryTick = t.env.tickCount + t.env.electionTicks
+	if t.env.needsUrgentHandovers() {
+		t.expiryTick += t.env.countExtensionTicks(t.env.getTimeoutExtension())
+	}
 	t.proposals.hold()
 	t.raft.RequestFlush()
 }
