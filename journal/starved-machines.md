@@ -64,4 +64,23 @@ It violates P3 in about a third of the seeds, and never P9. In six traces, a lea
 | After a heal, a target must be healthy for 3 s | That, and 0.2 s for a starved leader | 6 | 1.84 |
 | A starved replica wins an election, stays for the reclaim period, and runs the sweeps of other shards | The first, and it campaigns last | 6 | 1.75 |
 
-Any change redraws the whole run, and the standard error is about 0.2 s. So no gain was shown, and none was kept.
+Any change redraws the whole run, and the standard error is about 0.2 s. So that comparison showed no gain.
+
+## After a heal
+
+`simulate scale --shards 100 --rate 30000 --row-bytes 1000 --packet-us 110 --steal-percent 65 --stall-ms 400 --faults power-loss,partition --seed 2` has 1,000 nodes of the measured speed.
+At fd5b668a, before the balancer's fast relief, **it failed with 22 P3 violations,** of up to 3.6 s, and the oracle found a `LOCK_LOST` without a fault. All followed the heal. In the two that were read, pins waited for one leader until it had handed over.
+It took 20 minutes, and was not repeated with the changes below. An earlier run with `GOMEMLIMIT=14GiB` never finished its checks.
+
+`TestCyclesAreTimelyAfterAHealBesideStarvedLeaders` forces that case, so its variants differ only once the steal time begins. Seeds 0 to 11:
+
+| Changes, with more nodes than shards | Seeds with a violation | Mean of the longest cycle, s |
+|---|---|---|
+| None | 7 | 2.35 |
+| Relief cancels resolutions, and a starved leader's target needs 0.2 s of health | 3 | 1.91 |
+| **Also: it hands over as an avoided node does, and its transfer lasts 1 s longer** | 3 | 1.72 |
+| Also: fast relief during a surge of the rate | 2 | 1.71 |
+| Also: a starved node gets a health score during a surge | 3 | 1.84 |
+
+Before the third row, a transfer through a queue of 400 ms expired, and the leader reopened its table. The third row ran on a later commit than the others.
+Still open: a leader that was elected during the partition stays for its reclaim period. Simulated clients also leave their backlog on a former leader, which the Go client does not.
