@@ -52,6 +52,8 @@ type Handle struct {
 	unsyncedWrites []func()
 	syncedCount    int // log writes removed from unsyncedWrites so far
 
+	compressionBuffer []byte
+
 	logQueue, writeQueue, readQueue completionQueue
 	hasCrashed                      bool
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/edgechase/edgechase/internal/base/model"
@@ -13,7 +14,8 @@ import (
 
 // shardLog is the durable Raft log of one shard.
 type shardLog struct {
-	state   []byte
+	state []byte
+	// entries have compressed Data. The large rows of simulated loads are padding, and would otherwise take gigabytes.
 	entries []raftpb.Entry
 	loss    storage.LogLoss
 }
@@ -25,23 +27,39 @@ func (d *Disk) getLog(shard model.ShardID) *shardLog {
 	return d.logs[shard]
 }
 
-func cloneEntries(entries []raftpb.Entry) []raftpb.Entry {
+// copyEntries returns entries with the result of copyData for each Data that is not empty.
+func copyEntries(entries []raftpb.Entry, copyData func([]byte) []byte) []raftpb.Entry {
 	entries = slices.Clone(entries)
 	for index := range entries {
-		entries[index].Data = bytes.Clone(entries[index].Data)
+		if data := &entries[index].Data; len(*data) > 0 {
+			*data = copyData(*data)
+		}
 	}
 	return entries
+}
+
+func (h *Handle) compressData(data []byte) []byte {
+	h.compressionBuffer = s2.Encode(h.compressionBuffer[:cap(h.compressionBuffer)], data)
+	return bytes.Clone(h.compressionBuffer)
+}
+
+func decompressData(compressed []byte) []byte {
+	data, err := s2.Decode(nil, compressed)
+	if err != nil {
+		panic(fmt.Sprintf("decompress a log entry of %d bytes: %v", len(compressed), err))
+	}
+	return data
 }
 
 // Recover implements storage.Log.
 func (h *Handle) Recover(shard model.ShardID) ([]byte, []raftpb.Entry) {
 	log := h.disk.getLog(shard)
-	return bytes.Clone(log.state), cloneEntries(log.entries)
+	return bytes.Clone(log.state), copyEntries(log.entries, decompressData)
 }
 
 // Append implements storage.Log. It panics, once the write is durable, if entries leave a gap.
 func (h *Handle) Append(shard model.ShardID, state []byte, entries []raftpb.Entry) {
-	state, entries = bytes.Clone(state), cloneEntries(entries)
+	state, entries = bytes.Clone(state), copyEntries(entries, h.compressData)
 	h.unsyncedWrites = append(h.unsyncedWrites, func() {
 		log := h.disk.getLog(shard)
 		if state != nil {

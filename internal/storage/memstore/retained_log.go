@@ -13,7 +13,7 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/chunk"
 )
 
-// retainedBlock is an immutable unit of truncation and reading.
+// retainedBlock is an immutable unit of truncation and reading. Its entries are compressed like those of a shardLog.
 type retainedBlock struct {
 	storage.LogRange
 	history   uint64
@@ -91,7 +91,7 @@ func (l retainedLog) Append(history uint64, entries storage.LogRange, done func(
 			for ; count < len(entries.Entries) && block.sizeBytes < maxBytes; count++ {
 				block.sizeBytes += int64(entries.Entries[count].Size())
 			}
-			block.LogRange = storage.LogRange{Base: entries.Base, Entries: cloneEntries(entries.Entries[:count])}
+			block.LogRange = storage.LogRange{Base: entries.Base, Entries: copyEntries(entries.Entries[:count], l.handle.compressData)}
 			disk.retained[l.shard], entries = append(disk.retained[l.shard], block), entries.SelectAfter(block.GetLastIndex())
 		}
 		if !l.handle.hasCrashed {
@@ -117,7 +117,7 @@ func (l retainedLog) Read(baseIndex uint64, done func(storage.LogRange, error)) 
 			done(storage.LogRange{}, fmt.Errorf("%w: retained log of shard %d", storage.ErrCorrupt, l.shard))
 		default:
 			entries := blocks[index].SelectAfter(baseIndex)
-			done(storage.LogRange{Base: entries.Base, Entries: cloneEntries(entries.Entries)}, nil)
+			done(storage.LogRange{Base: entries.Base, Entries: copyEntries(entries.Entries, decompressData)}, nil)
 		}
 	})
 }
