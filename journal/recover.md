@@ -48,7 +48,8 @@ On six processes under the `ledger` load, the command took 3.3 s after two kills
 
 ## Costs and limits
 
-- A copy that a later generation excludes stays on disk, stopped, until one of that generation's members shows entries. At first it was deleted on the word of any node that knew the generation, although it could be the last (`TestLastCopyOfASupersededGenerationIsKeptForARecovery`).
+- A copy that a later generation excludes stays on disk, stopped, until one of that generation's members shows entries and rows. At first it was deleted on the word of any node that knew the generation, although it could be the last (`TestLastCopyOfASupersededGenerationIsKeptForARecovery`).
+  Entries alone were not enough either, here or for a missed removal: members that had lost `rows/` made it delete the last rows. And beside emptied members, the kept copy made the command find nothing to recover (`TestLastRowsAreKeptBesideMembersWithoutRows`).
 - The primary keeps no participants with a commit's record. If a resumed call has committed without a shard that an earlier owner had prepared, and that shard loses its abort, the prepare commits.
 - A participant keeps no record of commits. If a primary loses a decision, its own writes are lost with it, and the remaining prepares abort.
 - A run with an accepted loss that shares no node with a later run is invisible to it.
@@ -60,6 +61,6 @@ On six processes under the `ledger` load, the command took 3.3 s after two kills
 | An old node list | The command refuses a list that lacks a node which any survivor knows, and the better copy is now sealed instead of deleted. If no survivor knows the node, [the proof](overrides-on-former-members.md) stands. |
 | Lost nodes that return with a quorum | Every node now stores the generation, so any observer stops restarted voters before they serve. Nodes that reach no survivor have the state of a restart beside dead nodes, and nodes that were only cut off that of a healthy majority. Both must serve. |
 | A rolled-back disk beside an old one | [The proof](rolled-back-majority.md) stands: no remaining state differs from a run without those commits. |
-| The process of a replaced machine | It is a second process with one ID, which the [assumptions](../docs/guarantees.md#assumptions) exclude. A generation does not help, because a replacement needs no recovery; see [the attempts](duplicate-node-id.md). |
+| The process of a replaced machine | It is a second process with one ID. A generation does not help, because a replacement needs no recovery; see [the attempts](duplicate-node-id.md). |
 | A marker value that the third release has copied | That release has overwritten the original bytes with others that are valid too. No stored data tells them from a value that an application wrote. |
 | A hidden cancel, a resume after a failure, a lookup in another history, a hidden pause | Their proofs do not involve recovery, and stand. |

@@ -86,8 +86,12 @@ func (s *shardSurvey) needsRecovery() bool {
 		return report.IsStopped || slices.ContainsFunc(report.AwaitedNodes, s.survey.isLost)
 	}
 	hasLostVoter := func(possible Membership) bool { return slices.ContainsFunc(possible.Voters, s.survey.isLost) }
-	return s.findServingReplica() == nil && (!slices.ContainsFunc(s.reports, (*ShardReport).hasReplica) || slices.ContainsFunc(s.reports, isBlocked) ||
-		slices.ContainsFunc(s.listMemberships(selectNewest(selectReports(s.reports, (*ShardReport).hasData))), hasLostVoter))
+	memberships := s.listMemberships(selectNewest(selectReports(s.reports, (*ShardReport).hasData)))
+	isMemberReplica := func(report *ShardReport) bool { // A former member only waits for these.
+		return report.hasReplica() && slices.Contains(memberships[0].listMembers(), report.Node)
+	}
+	return s.findServingReplica() == nil &&
+		(!slices.ContainsFunc(s.reports, isMemberReplica) || slices.ContainsFunc(s.reports, isBlocked) || slices.ContainsFunc(memberships, hasLostVoter))
 }
 
 // listMemberships returns the newest committed membership in reports, which are of one generation, and then all later ones.

@@ -44,7 +44,7 @@ func (s *slot) reconcileClaim(claim *historyClaim, committed *membership) claimR
 	case isComparable && !own.Equals(other):
 		return relationConflict
 	}
-	if s.reconcileHistory(claim, committed) || s.replica != nil && claim.HasEntries && s.replica.log.contradictsCommit(claim.Commit) {
+	if s.reconcileHistory(claim, committed) || s.replica != nil && claim.hasEntries() && s.replica.log.contradictsCommit(claim.Commit) {
 		return relationConflict
 	}
 	if claim.IsBinding && claim.ID == s.state.history && !s.hasData() && !own.Equals(other) {
@@ -66,8 +66,8 @@ func (s *slot) adoptGeneration(claim *historyClaim, committed *membership) (isAd
 	}
 	fate := s.decideFate(claim)
 	isObsolete := fate == generation.FateReplace || !committed.hasMember(s.env.self)
-	// Until a peer shows entries, all members of next may be lost, and this copy may be the last.
-	if fate == generation.FateSeal || isObsolete && s.hasCopy() && !claim.HasEntries {
+	// Until a peer shows entries and rows, all members of next may be lost, and this copy may be the last.
+	if fate == generation.FateSeal || isObsolete && s.hasCopy() && claim.Content != contentEntriesAndRows {
 		if !committed.hasMember(s.env.self) {
 			s.state.laterGenerationMembers = committed.listMembers()
 		}

@@ -36,9 +36,31 @@ type historyClaim struct {
 	Fingerprint upgradeFingerprint
 	LastEntry   entryDigest
 	Generation  generation.Generation
-	// HasEntries means that the sender has a replica with entries, the last committed one of which is at Commit.
-	HasEntries bool
-	Commit     position
+	// Content is that of the sender's replica, whose last committed entry is at Commit.
+	Content replicaContent
+	Commit  position
+}
+
+type replicaContent uint8
+
+const (
+	contentNone replicaContent = iota
+	contentEntries
+	// contentEntriesAndRows is the only one that lets a peer delete an obsolete copy, whose rows may be the last.
+	contentEntriesAndRows
+)
+
+func (c *historyClaim) hasEntries() bool { return c.Content != contentNone }
+
+func (r *replica) getContent() replicaContent {
+	switch {
+	case r.log.isEmpty():
+		return contentNone
+	case r.applier.hasRows:
+		return contentEntriesAndRows
+	default:
+		return contentEntries
+	}
 }
 
 // historyKeeper is the part of a slot that decides which history its replica belongs to.
@@ -67,7 +89,7 @@ func (s *slot) getHistoryClaim() historyClaim {
 		ID: s.state.history, IsBinding: s.state.history.isSet() && s.hasData(), Fingerprint: s.state.findFingerprint(s.env.self), Generation: s.state.generation,
 	}
 	if r := s.replica; r != nil {
-		claim.HasEntries, claim.Commit = !r.log.isEmpty(), r.log.getCommitPosition()
+		claim.Content, claim.Commit = r.getContent(), r.log.getCommitPosition()
 		claim.LastEntry = r.log.digestLastEntry()
 	}
 	return claim
@@ -102,12 +124,12 @@ func (s *slot) reconcileHistory(claim *historyClaim, committed *membership) (isC
 	case claim.ID == own.ID && s.state.isForeignFingerprint(claim.Fingerprint):
 		return true
 	case claim.ID == own.ID && claim.IsBinding && (!own.IsBinding || s.hasOnlyMembership()):
-		if !own.IsBinding || claim.HasEntries {
+		if !own.IsBinding || claim.hasEntries() {
 			s.adoptionExpiryTick = s.env.tickCount + conflictExpiryTicks
 		}
 		return s.isBoundElsewhere(claim.ID)
 	case claim.ID == own.ID || !claim.ID.isSet():
-	case own.IsBinding && (!s.hasOnlyMembership() || !claim.HasEntries || claim.ID.Cluster == own.ID.Cluster):
+	case own.IsBinding && (!s.hasOnlyMembership() || !claim.hasEntries() || claim.ID.Cluster == own.ID.Cluster):
 		return claim.IsBinding
 	case s.replica == nil && committed.isInitial() && !own.IsBinding: // an observer stores nothing about the shard
 	case claim.IsBinding:

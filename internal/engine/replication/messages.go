@@ -83,7 +83,7 @@ func codeHistoryClaim(c *codec.Codec, value *historyClaim) {
 	codec.Bool(c, &value.Generation.IsUnverified)
 	codePosition(c, &value.LastEntry.Position)
 	codec.Int(c, &value.LastEntry.Hash)
-	codec.Bool(c, &value.HasEntries)
+	codec.Int(c, &value.Content)
 	codePosition(c, &value.Commit)
 }
 

@@ -87,3 +87,19 @@ func TestCopyOfASupersededGenerationIsDeletedOnceItsMembersReturn(t *testing.T) 
 	c.waitUntil(3*time.Second, func() bool { return c.getNode(1).host.findReplica(0) == nil })
 	c.requireReturn()
 }
+
+func TestLastRowsAreKeptBesideMembersWithoutRows(t *testing.T) {
+	for name, missChange := range map[string]func(*testing.T) *testCluster{"removal": missRemoval, "recovery": missRecovery} {
+		for faultName, injectFault := range map[string]func(*testNode){"deleted rows": deleteRows, "empty disks": wipeMachine} {
+			t.Run(name+" and "+faultName, func(t *testing.T) {
+				c := missChange(t)
+				c.restartAfter(injectFault, 4, 5, 6)
+				c.runFor(5 * time.Second)
+				require.False(t, c.areAllShardsServing())
+				require.NotNil(t, c.getNode(1).host.findReplica(0))
+				require.NotEqual(t, recoveryplan.LossTotal, c.recoverAnyLoss().Loss)
+				c.requireReturn()
+			})
+		}
+	}
+}

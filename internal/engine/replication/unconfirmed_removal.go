@@ -12,7 +12,7 @@ func (s *durableState) findUnconfirmedRemoval() *membership {
 // learnClaimedMembership is learnMembership, except that it destroys entries only if the claim's log has committed that membership.
 func (s *slot) learnClaimedMembership(claim *historyClaim, committed *membership) {
 	r := s.replica
-	isConfirmed := claim.HasEntries && !isBehind(claim.Commit, committed.Position)
+	isConfirmed := claim.Content == contentEntriesAndRows && !isBehind(claim.Commit, committed.Position)
 	if isConfirmed || r == nil || r.log.isEmpty() || r.phase == replicaInstalling || committed.hasMember(s.env.self) {
 		s.learnMembership(committed)
 		return
