@@ -29,4 +29,8 @@ The current binary has no decoder for either. Three and five replicas go to it, 
 The simulator runs it with each node's activation up to 2 s apart, and again after each restart. It finds both seeded bugs within five seeds: a format that is written early, and a replica that applies by its own version.
 The simulator cannot run two binaries, so it looks for the new formats' markers in the frames instead.
 
-**Not covered.** An `identity.json` that is older than the rest of its directory admits the previous binary, which then panics on the first unknown command.
+**Old identity files.** Beside a newer volume they admitted the previous binary, which panicked on the first unknown command. `raft/`, `rows/` and `retained/` now each store the prepared version.
+A better message for that panic was rejected, because the binary would by then have opened, and perhaps quarantined, files of a later format.
+
+**`status`** took the most common version as right, so after a return of most nodes to old disks it named the nodes with the newest data. It now takes the highest prepared one.
+Above 16 nodes it named no mismatch at all, because its proxy has no link to a refused node. It now also asks up to 16 unreachable nodes directly.

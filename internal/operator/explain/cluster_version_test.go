@@ -7,7 +7,6 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/clusterversion"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
 
@@ -38,7 +37,5 @@ func TestStatusNamesAMajorityOfOldBinariesAfterAFinalization(t *testing.T) {
 	var status Status
 	status.addClusterVersion(results)
 	require.Len(t, status.Problems, 1)
-	knownissue.ExpectFailure(t, "After `finalize-upgrade`, most nodes return to the previous binary with old or empty disks", func(t require.TestingT) {
-		require.Contains(t, status.Problems[0], "version mismatch: nodes 1-2 cannot connect")
-	})
+	require.Contains(t, status.Problems[0], "version mismatch: nodes 1-2 cannot connect")
 }

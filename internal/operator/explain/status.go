@@ -71,7 +71,7 @@ func GetStatus(ctx context.Context, client *admin.Client) *Status {
 		UnavailableShards: []model.ShardID{}, DegradedShards: []model.ShardID{}, MovingShards: []model.ShardID{},
 	}
 	status.checkRevision(cluster.Revision, results)
-	status.addClusterVersion(results)
+	status.addClusterVersion(queryRefusedNodes(ctx, client, results))
 	status.classifyShards(shards)
 	status.addMissingReplicas(shards, cluster.GetReplicaCount())
 	status.addDataLostShards(results)

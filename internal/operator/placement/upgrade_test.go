@@ -117,3 +117,48 @@ func TestPreviousReleaseIsRefusedAfterAFinalizedUpgrade(t *testing.T) {
 	require.NoError(t, f.StopNodes(3))
 	require.Contains(t, startPreviousRelease().Stderr, expectedError, "the emptied node must have stored its peers' version")
 }
+
+func TestPreviousReleaseIsRefusedByVolumesThatAreNewerThanTheIdentityFiles(t *testing.T) {
+	f, next := startFixture(t, 3), buildNextRelease(t)
+	f.installBinary(next, 1, 2, 3)
+	oldFiles := map[string][]byte{}
+	for _, name := range []string{"identity.json", "identity.backup"} {
+		path := filepath.Join(f.GetNodeDirectory(3), name)
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		oldFiles[path] = content
+	}
+	f.operate("finalize-upgrade")
+	require.NoError(t, f.beginWriter(f.connectTo(1), "kept").Commit(t.Context()))
+	require.NoError(t, f.KillNodes(3))
+	for path, content := range oldFiles {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+
+	refused := clustertest.RunCommand(t, "node", "--config", f.getConfigPath(3), "--id", "3", "--data-dir", f.GetNodeDirectory(3))
+	require.Contains(t, refused.Stderr, fmt.Sprintf("raft has cluster version %d, and this binary supports up to %d", nextVersion, nextVersion-1))
+	require.NoError(t, f.StartNodes(3))
+	f.operate("wait")
+	f.requireValue(f.connectTo(3), "kept")
+}
+
+// Above 16 nodes, status asks all through one, which has no link to a node of another version.
+func TestStatusOfALargeClusterNamesAVersionMismatch(t *testing.T) {
+	f, next := startFixture(t, 17), buildNextRelease(t)
+	require.NoError(t, f.KillNodes(f.ListNodeIDs()...))
+	for _, id := range f.ListNodeIDs() {
+		f.SetNodeExecutable(id, next)
+	}
+	require.NoError(t, f.StartNodes(f.ListNodeIDs()...))
+	f.operate("wait")
+	f.operate("finalize-upgrade")
+
+	require.NoError(t, f.KillNodes(9))
+	require.NoError(t, os.RemoveAll(f.GetNodeDirectory(9)))
+	f.SetNodeExecutable(9, clustertest.BuildBinary(t))
+	require.NoError(t, f.StartNodes(9))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.Contains(t, f.runStatus().Stdout, "version mismatch: nodes 9 cannot connect")
+	}, testTimeout, 100*time.Millisecond)
+	require.NoError(t, f.KillNodes(9))
+}

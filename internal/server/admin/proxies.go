@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -123,4 +124,14 @@ func (c *Client) selectProxy(candidates []config.Node) (config.Node, error) {
 		}
 	}
 	return config.Node{}, fmt.Errorf("no node could forward the request: %w", firstError)
+}
+
+// WithoutProxy returns a fail-fast client that calls each node directly, or nil if c already does.
+func (c *Client) WithoutProxy() *Client {
+	if c.proxies == nil {
+		return nil
+	}
+	derived := *c
+	derived.proxies, derived.silentNodes, derived.configMismatch = nil, nil, new(atomic.Pointer[ConfigMismatchError])
+	return derived.WithFailFast()
 }

@@ -89,7 +89,9 @@ func (d *dataDirectory) prepare(expected identity, upgradeSteps []func(*dataDire
 		runStep(d)
 	}
 	expected.FormatVersion = d.storedFormatVersion
-	saveVersion := func(version clusterversion.State) error { return d.saveIdentity(expected.withVersion(version)) }
+	saveVersion := func(version clusterversion.State) error {
+		return errors.Join(d.saveIdentity(expected.withVersion(version)), d.saveVolumeVersions(version.Prepared))
+	}
 	d.version = clusterversion.NewTracker(clusterversion.MakeState(d.storedProgress), saveVersion)
 	return errors.Join(saveVersion(d.version.GetState()), d.restrictPermissions(),
 		os.WriteFile(d.pidLock.Path(), fmt.Appendln(nil, os.Getpid()), 0o600))
@@ -130,10 +132,11 @@ func (d *dataDirectory) hasEntry(name string) bool {
 }
 
 func (d *dataDirectory) writeFile(name string, content []byte) error {
-	if err := renameio.WriteFile(d.getPath(name), content, 0o600, renameio.WithTempDir(d.path)); err != nil {
+	directory := filepath.Dir(d.getPath(name))
+	if err := renameio.WriteFile(d.getPath(name), content, 0o600, renameio.WithTempDir(directory)); err != nil {
 		return err
 	}
-	return syncDirectories(d.path)
+	return syncDirectories(directory)
 }
 
 func (d *dataDirectory) close() (err error) {

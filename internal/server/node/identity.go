@@ -55,11 +55,17 @@ func (d *dataDirectory) checkIdentity(expected identity) error {
 	if err := json.Unmarshal(content, &actual); err != nil {
 		return fmt.Errorf("%w: %s: %w", ErrForeignDirectory, path, err)
 	}
+	requiredVersion, requiringPath := actual.FormatVersion, path
+	for _, name := range versionedDirectoryNames {
+		if prepared := d.readVolumeVersion(name); prepared > requiredVersion {
+			requiredVersion, requiringPath, actual.Prepared = prepared, d.getPath(name), prepared
+		}
+	}
 	d.storedFormatVersion, d.storedProgress = actual.FormatVersion, actual.Progress
 	version := clusterversion.MakeState(actual.Progress)
-	if actual.FormatVersion > version.Highest {
+	if requiredVersion > version.Highest {
 		return fmt.Errorf("%w: %s has cluster version %d, and this binary supports up to %d; install a later release",
-			ErrForeignDirectory, path, actual.FormatVersion, version.Highest)
+			ErrForeignDirectory, requiringPath, requiredVersion, version.Highest)
 	}
 	if expected = expected.withVersion(version); actual.FormatVersion == 0 || actual.withVersion(version) != expected {
 		encoded, err := json.Marshal(expected)
