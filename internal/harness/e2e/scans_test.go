@@ -18,6 +18,7 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // beginScanner returns an open transaction that has scanned prefix for an update.
@@ -299,4 +300,18 @@ func testScanCalls(t *testing.T, f *fixture) {
 	require.Equal(t, "{grpc}b=value", fmt.Sprintf("%s=%s", page.Rows[0].Key, page.Rows[0].Value))
 	require.Empty(t, sendCall(pb.Operation_OPERATION_LOCK_SKIPPING, nil, "{grpc}a").Rows, "the open scans hold the row")
 	require.NoError(t, session.CloseSend())
+}
+
+func TestTransactionWithManyScannedPrefixesSurvivesAFailover(t *testing.T) {
+	const prefixCount = 1100 // Their 13 KB are far below the limit for keys.
+	f := startFaultFixture(t)
+	txn := beginScanner(t, f.store, "{0}first/")
+	for index := range prefixCount {
+		_, err := txn.Scan(t.Context(), fmt.Sprintf("{0}scan%04d/", index), client.ScanOptions{})
+		require.NoError(t, err)
+	}
+	require.NoError(t, f.KillNodes(1))
+	time.Sleep(2 * f.Config.Timers.Coordinator)
+	err := txn.Commit(t.Context())
+	knownissue.ExpectFailure(t, "A failover after a transaction has scanned about 1,000 different prefixes", func(t require.TestingT) { require.NoError(t, err) })
 }
