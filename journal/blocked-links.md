@@ -34,7 +34,24 @@ Padding means that both ends of a link without progress exchange a large frame w
 **What remains.** On six cores of their own, clusters of three and four nodes had 19 faults that lasted over 2 s and hit a leader. In 18, all shards had failed over within 1.54 to 1.97 s.
 In the last, no frame was large for 3.5 s, and commits continued. Seven shards then began their elections within 1.85 s, and one after 2.4 s, with the fault just healed. On the loaded machine, 2 of 17 took 2.1 and 2.4 s.
 A blocked link now also ends its detour, which had kept some blocked for seconds after the heal. With that, 24 of 24 such faults took 1.57 to 1.94 s, half of them with five replicas, and replicas had recovered 0.11 s after each heal.
-A leader that can still send has up to 1.15 s until its links are blocked, 0.7 s until it steps down, and the rest of its lease, so there is no margin. The simulator has no transport. Its fault `black-hole` stops the main lane, and the control lane a second later.
+A leader that can still send has up to 1.15 s until its links are blocked, 0.7 s until it steps down, and the rest of its lease, so there was no margin. The simulator has no transport. Its fault `black-hole` stops the main lane, and the control lane a second later.
+
+**No timeout after the detection.** The [timeout extension](starved-machines.md) then added 1 s: in the simulator, a starved leader behind a black hole was replaced after 2.75 s.
+A blocked link is already a second of evidence that is no stall, so both of its ends now report it to their replicas. Each step was found in the logs of the slowest faults of the one before:
+
+| Change | Four nodes, 8 to 11 faults, in s | What was left |
+|---|---|---|
+| None | 1.59-2.21 | |
+| Followers skip their timeout | 1.44-2.15 | The appends of a leader that cannot receive restart those timeouts. |
+| The leader steps down after two more ticks | 1.40-2.06 | `HandlePeerExit` had always expired a *copy* of the election's state. Its one pre-vote ran, but a refused one was repeated only after the whole timeout. |
+| It expires the state itself | 1.34-2.14 | A successor counts the lease from the last append, and the only candidate was on an avoided node. |
+| The leader steps down at once | 1.33-2.04 | The delay of such a candidate counted from the last contact, so it undid the skip. |
+| It counts from the skip | 1.40-1.92; all but one within 1.65 | |
+
+The copy also made the killed process of a starved leader fail over in 1.75 s instead of under 0.5 s. A shorter `blockTicks` was rejected, because a detour needs that time.
+The price is that a black hole of 1.0 to 1.5 s now loses the lock table. A link of 1 Mbit/s with a drop-tail queue and eight times that traffic was never blocked, in three runs with real TCP.
+
+Two cases remain. A leader that has extended its *lease* is replaced that much later, by up to 1 s. And a node that leads all shards, and cannot receive, keeps committing until something large is sent to it; `chaos` counts that time too.
 
 **Padding on 360 servers.** After a heal, 14 links to saturated nodes counted as blocked. Each node with a late link also padded every peer that had ever had a control frame, and a late answer made that peer do the same.
 That is up to 7 MB per node in 2 s, by arithmetic. Above 16 nodes only links with frequent control frames are now padded: 1 instead of 15 in a test with 40 nodes. The effect on those machines is not measured.

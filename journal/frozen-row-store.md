@@ -14,9 +14,12 @@ Treating it as `timers.disk_stall` does was rejected, because that ends terms af
 
 **Measured** with `chaos --faults stalled-rows`, three nodes, 300 transactions a second with rows of 10 KB: the leaders had moved 2.2 to 2.6 s after the freeze, and up to 3.3 s on a loaded machine.
 The node noticed nothing before its next checkpoint. The probe therefore now writes its byte every 0.4 s, and syncs it only during a long checkpoint: a frozen file system blocks the write itself.
-The same three faults then took 1.13 to 1.35 s. No transaction ended in either run. A device that blocks only syncs still has the earlier times.
+The same three faults then took 1.13 to 1.35 s. No transaction ended in either run.
+
+A device that blocks only syncs still had the earlier times, so every probe now ends with `fdatasync`. That costs 2.5 one-block writes a second, and unlike `fsync` commits no journal of the file system.
+Seven faults of `stalled-row-syncs` took 1.24 to 1.56 s, and ended no transaction.
 
 **Limit.** The node still takes entries at the lowest rate that debt allows, 256 KiB/s from each event loop of a leader, so its log and memory grow until the thaw.
 
 **Tests.** `TestStalledDiskBlocksTheProbe`, `TestProbesFinishDuringALongCheckpoint`, `TestNodeIsReadyOnlyWithUsableVoters` and `TestNodeWithAStalledRowStoreIsDiskStalled`.
-`TestNodeWithAFrozenRowVolumeStopsLeading` uses `fsfreeze` on real processes.
+`TestNodeWithAFrozenRowVolumeStopsLeading` uses `fsfreeze` on real processes, and `TestLeadersWithBlockedRowSyncsMoveInTime` checks the 2 s.

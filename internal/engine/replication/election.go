@@ -48,6 +48,7 @@ type election struct {
 	lastContactTime  time.Duration // of that message
 	leaderPeriod     time.Duration // the Timers.Heartbeat of the last heartbeat's sender
 	extensionTicks   int           // the timeout extension of that heartbeat
+	isLeaderExpired  bool          // expireLeader has advanced silentTicks since that message
 	nextCampaignTick int
 	backoffExponent  int    // grows with each candidacy that follows another
 	voteSync         uint64 // sequence number of the sync that makes the last vote durable
@@ -72,7 +73,7 @@ func (e *election) recordRole(role raft.StateType, leader model.NodeID) {
 
 func (e *election) recordLeaderContact(term uint64) {
 	if term >= e.log.getTerm() {
-		e.silentTicks, e.lastContactTime = 0, e.env.context.Now()
+		e.silentTicks, e.lastContactTime, e.isLeaderExpired = 0, e.env.context.Now(), false
 		e.nextCampaignTick, e.nextCause = 0, CauseLeaderSilent
 		e.backoffExponent = 0
 	}
@@ -112,7 +113,7 @@ func (e *election) getTimeoutRemainder() (remainder time.Duration, isDue bool) {
 	if e.env.isDraining || e.env.health != health.Healthy || e.getDamage() != storage.DamageNone {
 		timeoutTicks += fallbackDelayTicks
 	}
-	if e.silentTicks == timeoutTicks {
+	if e.silentTicks == timeoutTicks && !e.isLeaderExpired {
 		timeout := time.Duration(timeoutTicks) * e.env.cluster.Timers.Heartbeat
 		remainder = max(e.lastContactTime+timeout-e.env.context.Now(), 0)
 	}
@@ -135,9 +136,9 @@ func (e *election) runTick() {
 	e.scheduleCampaign()
 }
 
-// expireLeader skips the rest of the election timeout.
+// expireLeader skips the rest of the election timeout, but not fallbackDelayTicks.
 func (e *election) expireLeader() {
-	e.silentTicks = max(e.silentTicks, e.getTimeoutTicks()+1)
+	e.silentTicks, e.isLeaderExpired = max(e.silentTicks, e.getTimeoutTicks()+1), true
 	e.scheduleCampaign()
 }
 

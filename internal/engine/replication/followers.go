@@ -28,6 +28,7 @@ type follower struct {
 	unresponsiveTicks    int
 	timeoutExtension     time.Duration // of that answer
 	inheritedSilentTicks int           // see silence
+	isLinkBlocked        bool          // since that answer; see Host.HandleBlockedLink
 	acceptsLeadership    bool
 	isOccupied           bool // see environment.isOccupied
 	damage               storage.Damage
@@ -124,7 +125,7 @@ func (s *followerSet) handleHeartbeatResponse(node model.NodeID, sendTime time.D
 	sender := s.get(node)
 	if sendTime >= sender.acknowledgedSendTime {
 		sender.acknowledgedSendTime = sendTime
-		sender.unresponsiveTicks, sender.timeoutExtension = 0, fields.TimeoutExtension
+		sender.unresponsiveTicks, sender.timeoutExtension, sender.isLinkBlocked = 0, fields.TimeoutExtension, false
 		sender.acceptsLeadership = fields.AcceptsLeadership
 		sender.isOccupied = fields.IsOccupied
 		sender.damage, sender.copy = fields.Damage, fields.Copy

@@ -12,7 +12,7 @@ func (h *Host) HandlePeerExit(node model.NodeID) {
 		if s == nil || s.replica == nil {
 			continue
 		}
-		if e := s.replica.election; e.leader == node && e.lastContactTime <= latestContactTime {
+		if e := &s.replica.election; e.leader == node && e.lastContactTime <= latestContactTime {
 			e.expireLeader()
 		}
 	}

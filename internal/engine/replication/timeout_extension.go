@@ -47,5 +47,5 @@ func (e *environment) countExtensionTicks(extension time.Duration) int {
 
 // hasTimedOut reports whether f no longer counts toward the quorum that keeps this leader from stepping down.
 func (l *leadership) hasTimedOut(f *follower) bool {
-	return f.unresponsiveTicks > l.env.electionTicks+1+l.env.countExtensionTicks(max(l.peers.timeoutExtension, f.timeoutExtension))
+	return f.isLinkBlocked || f.unresponsiveTicks > l.env.electionTicks+1+l.env.countExtensionTicks(max(l.peers.timeoutExtension, f.timeoutExtension))
 }

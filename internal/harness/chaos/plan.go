@@ -39,6 +39,7 @@ const (
 	SlowDisk          Kind = "slow-disk"
 	StalledDisk       Kind = "stalled-disk"
 	StalledRows       Kind = "stalled-rows"
+	StalledRowSyncs   Kind = "stalled-row-syncs"
 	FullDisk          Kind = "full-disk"
 	SlowSends         Kind = "slow-sends"
 	SlowRoundTrip     Kind = "slow-round-trip"
@@ -56,7 +57,7 @@ var AllKinds = []Kind{
 
 // WriteKinds lists the kinds that delay or fail the writes of a running node. They must be named, because they
 // need Linux and pass every write through this process. Name them to test handovers.
-var WriteKinds = []Kind{SlowDisk, StalledDisk, StalledRows, FullDisk}
+var WriteKinds = []Kind{SlowDisk, StalledDisk, StalledRows, StalledRowSyncs, FullDisk}
 
 // SlowNodeKinds lists the kinds that "slow-nodes" selects. They are not in AllKinds, because they pass all client traffic through this process.
 var SlowNodeKinds = []Kind{SlowSends, SlowRoundTrip, SlowLink, SlowCPU, Flapping}

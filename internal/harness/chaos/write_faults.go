@@ -59,7 +59,7 @@ func (f *writeFault) handleWrite(call writeCall) syscall.Errno {
 		case <-f.healed:
 		case <-time.After(slowWriteDelay):
 		}
-	case f.kind == StalledDisk, f.kind == StalledRows && call.isInRowsDirectory(f.node):
+	case f.kind == StalledDisk, (f.kind == StalledRows || f.kind == StalledRowSyncs && call.isSync) && call.isInRowsDirectory(f.node):
 		<-f.healed
 	case f.kind == FullDisk && !call.isSync:
 		return syscall.ENOSPC

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -39,16 +40,21 @@ func TestWriteFaultsAffectOnlyTheirNode(t *testing.T) {
 	require.NoError(t, err)
 	writes.startFault(StalledRows, 1)
 	require.NoError(t, file.Sync())
+	writes.startFault(StalledRowSyncs, 1)
+	_, err = table.WriteAt([]byte{1}, 0)
+	require.NoError(t, err)
 
-	for kind, stalledFile := range map[Kind]*os.File{StalledDisk: file, StalledRows: table} {
+	for kind, stalledFile := range map[Kind]*os.File{StalledDisk: file, StalledRows: table, StalledRowSyncs: table} {
 		writes.startFault(kind, 1)
 		start = time.Now()
 		time.AfterFunc(2*slowWriteDelay, writes.healFault)
 		require.NoError(t, stalledFile.Sync())
 		require.GreaterOrEqual(t, time.Since(start), 2*slowWriteDelay)
-		require.NoError(t, stalledFile.Close())
 	}
+	require.NoError(t, errors.Join(file.Close(), table.Close()))
 }
 
 // With --overlap the faults are declared, so the result does not depend on the speed of the handovers.
 func TestPromisesHoldUnderEachWriteFault(t *testing.T) { checkEachFault(t, WriteKinds, "--overlap") }
+
+func TestLeadersWithBlockedRowSyncsMoveInTime(t *testing.T) { checkFailoverTime(t, StalledRowSyncs) }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/base/timers"
 	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -137,9 +136,14 @@ func (f *faultInjector) cutOneWay(target *node) ([]*node, func()) {
 // blockLargeFrames models a wrong MTU. The main and bulk lanes of target stop in one direction or both, while its heartbeats
 // continue. About a second later the transport blocks the control lane of each such link too, so a leader that cannot commit steps down.
 func (f *faultInjector) blockLargeFrames(target *node) ([]*node, func()) {
+	return f.blockDirections(target, drawElement(f.random, [][]bool{{true}, {false}, {true, false}})...)
+}
+
+// blockDirections takes true for what target sends, and false for what it receives.
+func (f *faultInjector) blockDirections(target *node, directions ...bool) ([]*node, func()) {
+	const queryInterval = 100 * time.Millisecond
 	var heals []func()
-	var blockTimers []*timers.Timer
-	directions := drawElement(f.random, [][]bool{{true}, {false}, {true, false}})
+	isHealed := false
 	for _, peer := range deleteElement(slices.Clone(f.nodes), target) {
 		for _, isOutgoing := range directions {
 			from, to := peer, target
@@ -148,17 +152,32 @@ func (f *faultInjector) blockLargeFrames(target *node) ([]*node, func()) {
 			}
 			heals = append(heals, f.network.cutLanes(from, to, wire.LaneMain, wire.LaneBulk))
 		}
-		blockTimers = append(blockTimers, f.schedule(time.Second+f.random.drawDuration(150*time.Millisecond), func() {
-			heals = append(heals, f.network.cutLanes(target, peer, wire.LaneControl), f.network.cutLanes(peer, target, wire.LaneControl))
-		}))
+		var reportBlockage func()
+		reportBlockage = func() {
+			if !isHealed {
+				target.reportBlockedLink(peer)
+				peer.reportBlockedLink(target)
+				f.schedule(queryInterval, reportBlockage)
+			}
+		}
+		f.schedule(time.Second+f.random.drawDuration(150*time.Millisecond), func() {
+			if !isHealed {
+				heals = append(heals, f.network.cutLanes(target, peer, wire.LaneControl), f.network.cutLanes(peer, target, wire.LaneControl))
+				reportBlockage()
+			}
+		})
 	}
 	return []*node{target}, func() {
-		for _, timer := range blockTimers {
-			timer.Stop()
-		}
+		isHealed = true
 		for _, heal := range heals {
 			heal()
 		}
+	}
+}
+
+func (n *node) reportBlockedLink(peer *node) {
+	for _, l := range n.loops {
+		l.post(func() { l.engine.Replication().HandleBlockedLink(peer.id) })
 	}
 }
 

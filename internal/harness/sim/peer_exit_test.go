@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -31,4 +32,18 @@ func TestRefusedDialsBesideHeartbeatsCauseNoElection(t *testing.T) {
 		}
 		require.Equal(s.t, electionCount, s.countElections())
 	})
+}
+
+// Its followers notice the refusals at different times, so the first pre-vote can fail.
+func TestKilledLeaderWithATimeoutExtensionIsReplacedAtTheEndOfItsLease(t *testing.T) {
+	t.Parallel()
+	r, voters := startStarvedShard(t, 40)
+	heal, crashTime := r.faults.trackFault("crash", voters[:1], voters[0].startProcess), r.now
+	voters[0].crashProcess()
+	voters[0].refuseDials()
+	require.True(t, r.pollUntil(config.MaxBreakTime, func() bool { return isServedByAny(voters[1:], 0) }))
+	require.Less(t, r.now-crashTime, r.cluster.Timers.Lease+r.cluster.Timers.Heartbeat)
+	heal()
+	r.runFor(2 * config.MaxBreakTime)
+	require.Empty(t, r.violations)
 }

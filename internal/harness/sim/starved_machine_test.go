@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
@@ -22,6 +23,10 @@ func startStarvedShard(t *testing.T, stolenPercent int) (*slowNodeRun, []*node) 
 	r.runFor(time.Second)
 	require.Same(t, voters[0], r.locks.tables[0].leader.node)
 	return r, voters
+}
+
+func isServedByAny(nodes []*node, shard model.ShardID) bool {
+	return slices.ContainsFunc(nodes, func(n *node) bool { return slices.Contains(n.loops[0].engine.GetServingShards(), shard) })
 }
 
 func TestStallOfAStarvedMachineEndsNoTerm(t *testing.T) {
@@ -58,9 +63,7 @@ func TestStarvedLeaderIsReplacedInTimeAfterAPowerLoss(t *testing.T) {
 	r, voters := startStarvedShard(t, 40)
 	heal := r.faults.trackFault("crash", voters[:1], voters[0].startProcess)
 	voters[0].crashProcess()
-	require.True(t, r.pollUntil(config.MaxBreakTime-200*time.Millisecond, func() bool {
-		return slices.ContainsFunc(voters[1:], func(n *node) bool { return slices.Contains(n.loops[0].engine.GetServingShards(), 0) })
-	}))
+	require.True(t, r.pollUntil(config.MaxBreakTime-200*time.Millisecond, func() bool { return isServedByAny(voters[1:], 0) }))
 	heal()
 	r.runFor(2 * config.MaxBreakTime)
 	require.Empty(t, r.violations)

@@ -176,6 +176,12 @@ func (s *server) reportPeerExit(peer model.NodeID) {
 	}
 }
 
+func (s *server) reportBlockedLink(peer model.NodeID) {
+	for _, loop := range s.loops {
+		loop.PostUrgent(func() { loop.Replication().HandleBlockedLink(peer) })
+	}
+}
+
 func (s *server) startLoops() error {
 	listener, err := s.openListener(s.addresses.PeerAddress, peerDescriptorShare)
 	if err != nil {
@@ -185,7 +191,7 @@ func (s *server) startLoops() error {
 	s.links = transport.New(listener, transport.Options{
 		Cluster: s.options.Cluster, Node: s.options.Node, Handler: frameDemultiplexer{s.group, &s.peerCalls},
 		Logger: s.options.Logger, TLS: s.peerTLS, ReportFailure: s.reportFailure, Version: s.directory.version,
-		StoredIncarnations: s.readIncarnationRecord(), IncarnationChanges: incarnationChanges, ReportRefusal: s.reportPeerExit,
+		StoredIncarnations: s.readIncarnationRecord(), IncarnationChanges: incarnationChanges, ReportRefusal: s.reportPeerExit, ReportBlockage: s.reportBlockedLink,
 	})
 	s.startIncarnationRecord(incarnationChanges)
 	s.addCleanup(s.links.Close)

@@ -9,6 +9,7 @@ import (
 // A network can pass small packets and lose large ones, as with a wrong MTU. Heartbeats would then keep a leader in
 // office that can commit nothing, and pings would keep calls waiting for it. So while the frames of a main link do not
 // arrive, its node exchanges no control frames with that peer either. The fault becomes a partition, which every protocol handles.
+// Both ends report it, so that no election timeout and no extension of it follows the second that detection takes.
 //
 // Only the peer can tell such a link from a full one, whose acknowledgments are late, so the sender asks it on the control path.
 // See journal/blocked-links.md.
@@ -79,8 +80,19 @@ func (l *link) checkBlockage() {
 	isDue, query := state.waitTicks >= firstQueryTick && state.waitTicks%queryTicks == 0, l.makePacket(kindProgressQuery)
 	query.sequence = l.queue.start.previousSequence + 1
 	l.mutex.Unlock()
-	if isDue {
-		l.sendOnControlPath(&query)
+	if !isDue {
+		return
+	}
+	if state.isBlocked.Load() {
+		query.kind = kindBlockedQuery
+		l.reportBlockage()
+	}
+	l.sendOnControlPath(&query)
+}
+
+func (l *link) reportBlockage() {
+	if report := l.transport.options.ReportBlockage; report != nil {
+		report(l.peer)
 	}
 }
 
@@ -105,7 +117,10 @@ func (l *link) receiveProgressPacket(source *connection, received *packet) {
 	defer l.mutex.Unlock()
 	switch {
 	case !l.hasCurrentIncarnations(received):
-	case received.kind == kindProgressQuery:
+	case received.kind != kindProgressReport:
+		if received.kind == kindBlockedQuery {
+			l.reportBlockage()
+		}
 		if l.deliveryMutex.TryLock() {
 			l.deliveryMutex.Unlock()
 		} else {

@@ -35,6 +35,8 @@ type blockageFixture struct {
 	*simulatedCluster
 	sender   *Transport
 	received laneCounter
+	// reportCounts has the calls of ReportBlockage, by the IDs of the node and its peer.
+	reportCounts [4][4]atomic.Int32
 }
 
 func startBlockageFixture(t *testing.T) *blockageFixture {
@@ -42,7 +44,8 @@ func startBlockageFixture(t *testing.T) *blockageFixture {
 	for id := 1; id <= 3; id++ {
 		f.nodes[id-1] = &simulatedNode{Transport: New(f.openListener(id), Options{
 			Cluster: f.config, Node: model.NodeID(id), Handler: &f.received, Logger: slog.New(slog.DiscardHandler), Version: newVersionTracker(8),
-			Dial: func(ctx context.Context, _, address string) (net.Conn, error) { return f.dialNode(ctx, id, address) },
+			ReportBlockage: func(peer model.NodeID) { f.reportCounts[id][peer].Add(1) },
+			Dial:           func(ctx context.Context, _, address string) (net.Conn, error) { return f.dialNode(ctx, id, address) },
 		})}
 	}
 	f.sender = f.nodes[0].Transport
@@ -80,6 +83,8 @@ func TestHeartbeatsStopWhileFramesCannotArrive(t *testing.T) {
 				f.losesLargeWrites.Store(&isLost)
 				f.sendFrame(wire.LaneMain, 2000)
 				time.Sleep(1200 * time.Millisecond)
+				require.Positive(t, f.reportCounts[1][2].Load())
+				require.Positive(t, f.reportCounts[2][1].Load())
 				require.Zero(t, f.countHeartbeats(time.Minute))
 				// Padding tests the link to node 3 too, if that has relayed a heartbeat.
 				lossyPeers := slices.DeleteFunc([]model.NodeID{2, 3}, func(peer model.NodeID) bool { return !isLost(1, int(peer)) })
@@ -103,6 +108,7 @@ func TestHeartbeatsContinueWhileAnotherNodeCanRelayTheFrames(t *testing.T) {
 			require.InDelta(t, 10, f.countHeartbeats(time.Second), 1)
 			require.EqualValues(t, frameCount, f.received.counts[wire.LaneMain].Load())
 		}
+		require.Zero(t, f.reportCounts[1][2].Load()+f.reportCounts[2][1].Load())
 	})
 }
 

@@ -141,7 +141,7 @@ func (t *Transport) receivePackets(source *connection) error {
 		case received.kind == kindPong:
 			t.congestion.recordRoundTrip(source, time.Since(t.startTime)-time.Duration(received.sequence))
 		case !received.kind.isEndToEnd() || received.source == t.options.Node:
-		case received.destination == t.options.Node && (received.kind == kindProgressQuery || received.kind == kindProgressReport):
+		case received.destination == t.options.Node && received.kind.isAboutProgress():
 			t.getLink(received.source, wire.LaneMain).receiveProgressPacket(source, &received)
 		case received.destination == t.options.Node:
 			source.health.isDelivering.Store(true)

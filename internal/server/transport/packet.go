@@ -41,6 +41,8 @@ const (
 	// kindProgressQuery asks on the control path about the main link, and has its first unacknowledged sequence.
 	// A kindProgressReport has its acknowledgment, and blockage.readBytes in sequence.
 	kindProgressQuery
+	// kindBlockedQuery is the kindProgressQuery of a blocked link.
+	kindBlockedQuery
 	kindProgressReport
 )
 
@@ -60,6 +62,8 @@ const (
 )
 
 func (k packetKind) isEndToEnd() bool { return k <= kindProgressReport }
+
+func (k packetKind) isAboutProgress() bool { return k >= kindProgressQuery && k <= kindProgressReport }
 
 func (k packetKind) needsReceipt() bool {
 	return k != kindAcknowledgment && k < kindReceipt

@@ -46,6 +46,8 @@ type Options struct {
 	ReportFailure func(error)
 	// ReportRefusal, if not nil, gets each peer whose address refuses a connection. It must not block.
 	ReportRefusal func(peer model.NodeID)
+	// ReportBlockage, if not nil, repeatedly gets each peer with which a link is blocked in either direction. It must not block.
+	ReportBlockage func(peer model.NodeID)
 	// StoredIncarnations is the last result of ListIncarnations in an earlier run, or nil. It must not be modified.
 	StoredIncarnations map[model.NodeID]PeerIncarnations
 	// IncarnationChanges is notified when the result of ListIncarnations changes. It may be nil.

@@ -12,7 +12,7 @@ func (s *Store) runDiskProbes() error {
 }
 
 // writeProbeFile ignores errors, because a disk that returns one is not stalled.
-func (s *Store) writeProbeFile(needsSync bool) {
+func (s *Store) writeProbeFile() {
 	fileSystem := s.directory.fileSystem
 	path := fileSystem.PathJoin(s.stagingDirectory, probeFile)
 	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -20,8 +20,6 @@ func (s *Store) writeProbeFile(needsSync bool) {
 		return
 	}
 	_, _ = file.WriteAt([]byte{0}, 0)
-	if needsSync {
-		_ = file.Sync()
-	}
+	_ = file.SyncData() // Unlike Sync, it commits no journal of the file system for the modification time.
 	_ = file.Close()
 }

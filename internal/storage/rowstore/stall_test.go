@@ -20,7 +20,7 @@ func startBlockedCheckpoint(t *testing.T, onProbe func()) *Store {
 	var isBlocking atomic.Bool
 	store := openTestStore(t, makeOptions(t), errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		switch name := filepath.Base(operation.Path); {
-		case name == probeFile && operation.Kind == errorfs.OpFileSync:
+		case name == probeFile && operation.Kind == errorfs.OpFileSyncData:
 			onProbe()
 		case name == commitNumberFile && isBlocking.Load():
 			<-t.Context().Done()
@@ -40,15 +40,20 @@ func TestStalledDiskBlocksTheProbe(t *testing.T) {
 	require.Eventually(t, func() bool { return store.GetStats().ProbeDuration > time.Second }, time.Minute, time.Millisecond)
 }
 
-func TestFrozenFileSystemBlocksTheProbeWithoutACheckpoint(t *testing.T) {
+func TestStalledDiskBlocksTheProbeWithoutACheckpoint(t *testing.T) {
 	t.Parallel()
-	store := openTestStore(t, makeOptions(t), errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if filepath.Base(operation.Path) == probeFile {
-			<-t.Context().Done()
-		}
-		return nil
-	})))
-	require.Eventually(t, func() bool { return store.shared.GetStats().ProbeDuration > time.Second }, time.Minute, time.Millisecond)
+	for name, kind := range map[string]errorfs.OpKind{"frozen file system": errorfs.OpFileWriteAt, "blocked syncs": errorfs.OpFileSyncData} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			store := openTestStore(t, makeOptions(t), errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if filepath.Base(operation.Path) == probeFile && operation.Kind == kind {
+					<-t.Context().Done()
+				}
+				return nil
+			})))
+			require.Eventually(t, func() bool { return store.shared.GetStats().ProbeDuration > time.Second }, time.Minute, time.Millisecond)
+		})
+	}
 }
 
 func TestProbesFinishDuringALongCheckpoint(t *testing.T) {
