@@ -93,3 +93,30 @@ Four clusters of three nodes ran at the same time on eight cores each of a quiet
 | **Profile-guided optimization** | 0.95 | 1.01 | In release archives |
 
 `go build` does not use the profile, because each first build would take six more minutes of CPU time.
+
+## Against the release
+
+Five nodes, 400 shards and the generator on an otherwise idle 32-core machine, alternated with 0fdc673b three times. Both binaries are from `go build`, and each ran its own generator.
+The first two tables have the loop's own messages, the staged chains and [common ticks](node-ticks.md), but not the later work on checkpoints. `gollard` ran for 10 s on a new cluster, and `verify` passes.
+
+| 0fdc673b; this version | 1 KB rows, 120,000 a second offered | Small rows, likewise | 2,000 a second, without queues or chains |
+|---|---|---|---|
+| Commits in the median second | 81,000-90,000; 101,000-102,000 | 107,000; 106,000-107,000 | |
+| Server CPU per commit, µs | 229-242; 214-217 | 177-179; 171-174 | |
+| Commit call: p50, ms | 66-72; 47-50 | 9.4-11.5; 10.1-15.7 | 2.0-2.1; 1.9-2.2 |
+| The same, p99 | 225-268; 159-176 | 40-51; 32-53 | 5.5-5.8; **6.4-8.3** |
+| Cycles of 2-6 members: p50, ms | 10.5-12.3; **21.1-21.9** | 5.0-6.8; 4.3-7.8 | 1.7-1.8; 1.6-1.9 |
+| The same, p99 | 61-70; **71-81** | 22-29; 15, 17, **29** | 3.8-4.8; 3.7-5.1 |
+| This version, until half; 90%; all had ended, s. The last arrival is at about 11. | 5.9-6.0; 10.5-10.9; 12.8-13.4 | 5.7; 9.7-9.9; 11.2-11.5 | |
+
+In so short a run, the waiters of queues and chains keep the median second below the offered rate. With 1 KB rows, the transfers had a p99 of 1.2-1.9 s, so that rate is not sustained.
+
+Server CPU per commit in µs through `tools/clientcost`, whose transactions write two random shards, with 8,192 clients for 2 s each. It checks its own rows. The client limits most of these rates, and that of `AsyncTxn` on one goroutine.
+
+| 0fdc673b; this version; ratio of the medians | `Txn` | `AsyncTxn` | `RunSteps` |
+|---|---|---|---|
+| 16 B | 89-95; 88-104; **1.02** | 167-189; 168-206; **1.12** | 85-90; 76-86; **0.97** |
+| 1 KiB | 176-191; 161-176; **0.90** | 290-321; 284-309; **0.98** | 223-244; 151-168; 0.68 |
+| 1 MiB, thousands | 48-55; 49-57; **1.03** | 55-56; 48-56; **0.92** | 49; 47-56; **0.97** |
+
+A read of one row on an idle cluster takes 0.50-0.62 ms in the release, and 0.51-0.74 ms now.
