@@ -120,3 +120,42 @@ Server CPU per commit in µs through `tools/clientcost`, whose transactions writ
 | 1 MiB, thousands | 48-55; 49-57; **1.03** | 55-56; 48-56; **0.92** | 49; 47-56; **0.97** |
 
 A read of one row on an idle cluster takes 0.50-0.62 ms in the release, and 0.51-0.74 ms now.
+
+`scripts/measure-commit-cost.sh` at 12de51e3, with the work on checkpoints. `verify` passes the first three rows. The others ran without it, on a table of a million rows.
+
+| 0fdc673b; 12de51e3 | Thousands of commits a second | Server CPU, µs | Ratio of the medians | Allocated, KB | Written, KB | Generator, µs |
+|---|---|---|---|---|---|---|
+| Small rows, closed loop | 170-196; 219-231 | 93-103; 77-78 | 0.77 | 6.7-6.8; 1.5-1.6 | 1.0-1.1; 0.9 | 39-43; 30-31 |
+| Documents, closed loop | 66-71; 85-87 | 274-279; 232-244 | **0.88** | 44; 11.5-12.5 | 12.9-13.6; 10.4-10.6 | 79-86; 50 |
+| `gollard`, 70,000 a second offered | 49-60; 61-67 | 300-373; 303-330 | **0.84** | 39-41; 8.5-9.1 | 8.0-8.8; **7.6-7.7** | 92-101; 51-55 |
+| Documents, closed loop, TLS, populated | 64-74; 75-97 | 267-288; 217-250 | **0.79** | 49; 7.9-8.9 | 11.4-11.6; 8.7-9.1 | 85-90; 52-58 |
+| `gollard`, likewise | 63-66; 66-67 | 291-295; 303-312 | **1.05** | 40-41; 5.1-5.6 | 8.1-8.2; 7.0-7.3 | 88-90; 55-57 |
+
+The release was overloaded in two runs of the third row. **Wherever both versions carried `gollard` at the same rate, its CPU time is about unchanged:** 0.97 with small rows, and 1.05 to 1.10 with documents.
+A node with a mocked container limit of 512 MiB peaked at 418 MiB in one run. Packets on 400 machines were not measured.
+
+### By stage
+
+`perf` for 3 s at 12de51e3, one run each, in µs per commit. A sample counts for the first row that its stack matches.
+
+| Stage | Small rows, closed loop, 180,000 a second | `gollard` with documents, 82,000 a second |
+|---|---|---|
+| Compression: log; value files | 2.3; 0 | 17; 20 |
+| Page faults, allocation, pools and collection | 3.1 | 10 |
+| Checkpoints, their files, ingestions and compactions | 3.2 | 21 |
+| Dirty rows and row cache | 6.0 | 8 |
+| Event log | 1.6 | 7 |
+| Raft log | 2.9 | 7 |
+| Peer sockets and links | 4.3 | 23 |
+| gRPC | 2.9 | 10 |
+| Apply | 6.5 | 10 |
+| Shard, coordinator and detector | 36.8 | 66 |
+| Raft and credits | 7.5 | 19 |
+| Loop and Go schedulers, and the rest | 11.5 | 31 |
+| **Total** | **89** | **249** |
+
+## What stands in the way
+
+- Shard and coordinator take 37 to 66 µs, and the removal of all their local messages at most 7% of the total. The rest is spread over the state of a shard, its transactions and their rows. A loop of `gollard` visits each of its shards about once per commit.
+- Fewer and busier shards would share those visits, and their Raft entries. That was not tried here.
+- Below saturation, removed work turns into shorter iterations and smaller packets. Ticks limit that. With 1 KB rows at the peak, the median cycle now lasts twice as long as in the release; the cause was not isolated.
