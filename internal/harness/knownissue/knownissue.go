@@ -1,4 +1,4 @@
-// Package knownissue runs the tests of the bugs that README.md lists under "Known issues".
+// Package knownissue runs the tests of the bugs that docs/known-issues.md lists.
 package knownissue
 
 import (
@@ -13,11 +13,12 @@ import (
 
 // ExpectFailure runs check, which asserts the right result of a deterministic case. If check fails, ExpectFailure
 // skips the rest of t and logs the failures. If it passes, t fails, so that a fix also removes the known issue.
-// Set-up must assert on t, where a failure is a real one. title is the issue's name in README.md.
+// Set-up must assert on t, where a failure is a real one.
+// title is the issue's name in docs/known-issues.md.
 func ExpectFailure(t testing.TB, title string, check func(t require.TestingT)) {
 	t.Helper()
 	if !skipOnFailure(t, title, check) {
-		t.Errorf("known issue %q did not occur: if it is fixed, make this a plain test and remove it from README.md", title)
+		t.Errorf("known issue %q did not occur: if it is fixed, make this a plain test and remove it from docs/known-issues.md", title)
 	}
 }
 

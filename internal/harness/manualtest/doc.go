@@ -1,2 +1,3 @@
-// Package manualtest tests the links of the manual and the index of the journal.
+// Package manualtest tests the links of the manual, the index of the journal, and the names of the tests
+// of known issues.
 package manualtest
