@@ -1,12 +1,3 @@
-// Package client is the Go client of edgechase.
-//
-// A Client is long-lived and safe for concurrent use. All its transactions share
-// one connection per node. A Txn belongs to one goroutine at a time.
-//
-// Transactions use strict two-phase locking: a read takes a row lock and waits for
-// it without limit, unless the caller sets one. Writes are buffered until Commit.
-// An error from a call ends the transaction and releases its locks, except for a
-// *LimitError. RunTransaction retries the errors for which that is safe.
 package client
 
 import (

@@ -1,18 +1,3 @@
-// Package verify checks the promises P1 to P9 from event logs, client histories and
-// fault schedules. It shares no logic with the lock table or the deadlock detector.
-//
-// It makes several streaming passes over the input (package source), each of them parallel:
-//
-//  1. Package survey finds leader tenures, missing records and crashes. If wall
-//     clocks conflict, package clocks finds their offsets in a second reading.
-//  2. Package lockreplay rebuilds the lock tables, partitioned by shard, and from
-//     their changes the wait-for graph (P1 to P4, P6, P7).
-//  3. Package serializability executes the commits in a serial order, partitioned
-//     by key (P5), while this package checks each outcome (P8, P9).
-//  4. Package changefeed compares the records of feed consumers and of restores, if there are any, with the commits (P5).
-//  5. Package findings collects the records of the transactions in any finding.
-//
-// docs/verification.md describes the method and its assumptions.
 package verify
 
 import (

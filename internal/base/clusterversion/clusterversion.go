@@ -1,16 +1,3 @@
-// Package clusterversion decides which formats a cluster may write and send, so that two releases can run side by side.
-//
-// One number covers the peer protocol and the data directory. A binary reads every format up to its own highest version,
-// but writes and sends only those of the active version, so the previous release can replace it at any time.
-// Once all nodes support a higher version, an operator raises it in two rounds:
-//
-//  1. Every node stores it as State.Prepared. From then on, no binary without it opens that directory or connects to that node.
-//  2. Every node stores it as State.Activated, and starts to use its formats.
-//
-// Each handshake passes both numbers on, and each packet the first. So a node with an old or empty disk has stored
-// State.Prepared before it receives a message of that version, also through a relay. spec/versions.pml models this.
-//
-// docs/wire-protocol.md says how to change a format.
 package clusterversion
 
 import (

@@ -1,8 +1,3 @@
-// Package failover decides how a client continues a transaction whose node has failed or whose reply
-// is lost. It does no I/O and reads no clock, so package client and the simulator run the same rules.
-//
-// A call is repeated on another node if State.CanRepeat. Otherwise, if NeedsLookup, the client asks for the
-// outcome until InterpretLookup knows it. A pipelined call that did not commit is sent anew if State.CanBeginAgain.
 package failover
 
 import (

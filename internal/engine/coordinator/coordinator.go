@@ -1,12 +1,3 @@
-// Package coordinator runs client transactions: it sends their lock requests, forwards
-// probes to where they wait, and drives their commits. Its state is volatile. If it dies,
-// clients resume their transactions on another coordinator, or shards finish or abort them.
-//
-// Requests are sent once, and again only after a link reset or a route change.
-// Shards treat a repeated request as the same request.
-//
-// A Session validates a client's calls and passes them to the lockDriver or the commitDriver.
-// Those move each transaction through the states in lifecycle.go, and the txnTable ends it.
 package coordinator
 
 import (

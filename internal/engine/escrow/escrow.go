@@ -1,11 +1,3 @@
-// Package escrow keeps the pending increments of one shard's rows, after O'Neil's escrow method.
-//
-// An Account accepts a Reservation only if the bounds of all its pending reservations hold in every order, whichever of them
-// commit. A reservation stays pending until its sum is applied, so the usual one relies on no command that a leader change can
-// lose. The package only does the arithmetic: its caller holds the locks, reads the rows and writes the log.
-//
-//	NewReservation --> Table.Attach --> TryReserve --> Propose --> Finish
-//	                                    or Restore     or Cancel, at any earlier point
 package escrow
 
 import (

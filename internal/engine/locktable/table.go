@@ -1,9 +1,3 @@
-// Package locktable keeps the row locks of one shard.
-//
-// Queues are first in, first out within each Class.
-// A request waits if it conflicts with a holder or if anything is queued ahead of it, except behind a slow holder (convoys.go).
-// The package only does the bookkeeping: its caller decides when locks may be granted
-// and released, and records each step.
 package locktable
 
 import (

@@ -1,9 +1,3 @@
-// Package wire defines the messages that nodes exchange, and their framing.
-//
-// A frame is what one event loop sends to one node in one flush: the sender's
-// 8-byte Timestamp, a Lane byte, then envelopes. An envelope is a 4-byte payload
-// length, a Kind byte, a 2-byte Route, the source loop index byte, and the payload.
-// Integers are little-endian.
 package wire
 
 import (

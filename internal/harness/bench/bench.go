@@ -1,8 +1,3 @@
-// Package bench drives load through the public client, records every attempt,
-// and checks the rows that it wrote.
-//
-// The dispatcher spreads transactions over a few event loops, which start each one at its
-// scheduled time, however many are still open. In a closed loop, the end of one schedules the next.
 package bench
 
 import (

@@ -1,5 +1,3 @@
-// Package chaos runs a local cluster under load, injects seeded faults into its
-// processes, links and disks, and checks the records with package verify.
 package chaos
 
 import (

@@ -1,7 +1,3 @@
-// Package workload generates seeded streams of transactions.
-//
-// A workload merges streams. Each stream starts scenarios at a rate, and a scenario is
-// a group of transactions that are meant to interact: a queue, a chain or a cycle.
 package workload
 
 import (

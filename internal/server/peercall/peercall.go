@@ -1,5 +1,3 @@
-// Package peercall makes remote procedure calls over the peer links, which reach
-// any node without a new connection. It keeps them off the event loops.
 package peercall
 
 import (

@@ -1,10 +1,3 @@
-// Package transport carries frames between nodes, in order and at most once.
-//
-// A link joins two nodes end to end, and keeps each frame until the peer acknowledges it. Its packets
-// take a direct connection if one works, and otherwise a path over the connections of the backbone,
-// so delivery never waits for a dial. Frames are lost only when a peer restarts,
-// stays unreachable, or lets its queue overflow. Both ends then get
-// Handler.HandleReset once the link works again. See docs/wire-protocol.md.
 package transport
 
 import (

@@ -1,9 +1,3 @@
-// Package eventlog records what lock tables do, as evidence for the promises.
-//
-// Each event loop writes one stream, in Timestamp order, for all shards it leads.
-// A stream is a sequence of segments. A segment starts with the state of every
-// open lock table (TableOpen, then grants, waits and fences, all Carried), so it
-// can be checked without its predecessors.
 package eventlog
 
 import (

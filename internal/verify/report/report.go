@@ -1,4 +1,3 @@
-// Package report defines the result of a check, and its text form.
 package report
 
 import (
