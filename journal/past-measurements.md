@@ -313,3 +313,202 @@ about 1 case of 100: seed 2127 has 75% goodput, and seed 5091 84%. Real processe
 | A sudden load of 16 KB rows on disks with 300 IOPS | Up to 12 s at a fifth of the capacity. At capacity, cycles take up to 0.4 s. | Seen on real processes |
 | A stalled table whose transactions are spread over 200 classes | Its goodput returns up to 6 s after the stall. Bystanders are not delayed. | Seen on real processes |
 | One link that is much slower than the others, on nodes that share cores | Its node may not count as [slow](../docs/slow-nodes.md), and then limits the whole cluster. | `measure-overload.sh`, cases `one-link-*` |
+
+## Hot rows by client interface
+
+Commits a second on one row, from `scripts/measure-hot-rows.sh` on the **second release.** Later changes [cost a pipelined row about 10%](capped-machines.md#what-the-changes-cost).
+An idle call takes 0.6 ms on loopback, and about 3 ms both with `ROUND_TRIP=2ms` and on seven [separate machines](../docs/performance.md#separate-machines). A second shard adds an uncontended row before the hot one.
+The targets of interactive transactions are for loopback.
+
+| Form | Loopback | With 2 ms added | Seven machines | Target |
+|---|---|---|---|---|
+| Pipelined, `AsyncTxn` | See [comparison.md](../docs/comparison.md#one-hot-row) | 38,200-41,300 | **46,700**-53,800 | 50,000 |
+| `RunSteps` | 59,800-66,200 | 26,800-36,500 | **34,400-44,600** | 50,000 |
+| `RunSteps` with a second shard | 35,300-40,700 | 14,200-18,700 | 16,000-17,600 | 10,000 |
+| Interactive, `Txn` | **2,190-2,420** | 240-262 | 443-483 | 4,000 |
+| `Txn` with a second shard | **1,400-1,510** | 126-137 | 104-133 | 3,000 |
+| The same with `RoutingKey` | **2,180-2,310** | 243-281 | 450-499 | 3,000 |
+
+An interactive row passes on about once per round trip. At peak on those machines a lock call takes 11-21 ms, so a row with 100 interactive locks a second is over
+its capacity: transfers then had a p99 of **4.1-6.0 s** (target 500 ms), and of **234-255 ms** when pipelined (target 150).
+
+## Contention beside peak load
+
+`scripts/measure-contention.sh "$RANDOM"`, and the same with `--gollard 120000`, on the **second release;** one run each unless there is a range.
+Beside `gollard`, the longest cycle includes its own. No run had an election or a `LOCK_LOST`.
+
+| Case | Alone | Beside `gollard` | Goodput that `gollard` kept (target 95%) | Target |
+|---|---|---|---|---|
+| `dense`, 300 on 50: longest cycle | 15-37 ms | **68 ms** | 100% | 50 ms |
+| 2,000 on 200 | 55-115 ms | 84-**309 ms** | 98-100% | 250 ms |
+| 10,000 on 1,000 | 302-315 ms | 456-774 ms | 95-99% | 1 s |
+| 60,000 on 1,000 | 1.3-1.6 s | 1.5-1.6 s | **90%** | 2 s |
+| `wide-victims` | 13-30 ms; 5 messages per held shard | 73 ms | 100% | 200 ms; 10 |
+| `hub-1000` | 15-22 ms; 1 victim | | | |
+| `read-mostly`: commits/s with 100, 2,000 and 60,000 clients | 788, 792, 754 | 279 with 60,000 | 100% | 70% of the best |
+| `random-order`, with 1,000, 10,000 and 60,000 | 58,410, 56,950, 57,836 | 23,648 with 60,000 | 98% | 70% of the best |
+| `counter-3000`; no call ran out of attempts | 1,795 commits/s | 645 commits/s | 100% | |
+
+With the flow control of the **third release,** the four `dense` cases took 39 ms, 99 ms, 399 ms and 1.24 s alone, in one run each. `random-order-10000` kept **72**-111% of its goodput
+(median 79%, target 90%), and `orders-4000` **70**-166%. Beside `gollard`, the longest cycle of `upgrades-40000` took **1.91 to 2.43 s** (target 1 s).
+Dense graphs cost 6-15 detector messages per edge, and at most 4% more victims than a greedy plan.
+
+## Cycle lifetime against load
+
+![Lifetime against load](../docs/figures/lifetime-by-load.svg)
+
+`--param mix=planted,value_bytes=0`, whose victims need no fence, on the **second release;** one run of 12 s each.
+
+| `--rate` | 2-6 members: p50, ms | p99, ms | Commit p99, ms | CPU per commit, µs |
+|---|---|---|---|---|
+| 5,000 | 1.4 | 3.3 | 4.8 | **1,343** (target 320) |
+| 20,000 | 1.3 | 3.0 | 5.7 | 578 |
+| 60,000 | 1.3 | 3.7 | 9.0 | 264 |
+
+A cycle of two takes at most eight hops and one sync: 0.65 ms at 29 µs a hop and 0.4 ms a sync. Under load, each hop also waits for an event loop and a core.
+
+## Cycle lifetime against length
+
+![Lifetime against cycle length](../docs/figures/lifetime-by-length.svg)
+
+Idle: `--workload rings --param size=N`. At peak, with small rows: `SECOND_LOAD='--workload rings --param size=N --rate 900 --duration 10s'`.
+Both were measured on the **first two releases.** The plot puts `gollard`'s own 2-6 member cycles at 3.
+
+| Members | Idle p50, ms | Peak p50, ms | Peak maximum | Target |
+|---|---|---|---|---|
+| 2 | 0.99-1.03 | | | Idle p50 of 2 ms |
+| 300 | 21-23 | 27-36 | 98 | 500 ms |
+| 1,000 | 45-48 | 55-83 | 231 | 2 s |
+| 2,000 | | 78-91 | 136 | 2 s |
+| 8,000 | 173-220 | | | 2 s |
+
+With `ROUND_TRIP=4600us` on seven nodes, a fenced cycle of two (`--param extra_rows=1`) has a p50 of 22.5-23.6 ms. That is 3.5-3.7 of the
+round trips that the proxy then gives, at 6.3 ms each (target 4).
+
+These rings close all at once, so probes [jump](../docs/detection.md) over most members. A chain that grew strictly at one end has no jumps, and
+its cycle takes a hop for each member: in simulation, 15 times as many hops at 1,000 members. **The 2 s bound (P3) held up to:**
+
+## Messages against depth
+
+![Messages against depth](../docs/figures/messages-by-depth.svg)
+
+Detector messages per wait, with `--workload chains --param depth=N --param order=ORDER`, on the **first release.** The targets are 16 at depth 300, and
+at most twice as many at depth 1,000 as at 100.
+
+| Order | Depth 100 | 300 | 1,000 | Bytes per wait at 300 |
+|---|---|---|---|---|
+| `head` | 1.0 | 1.0 | 1.0 | 46-47 |
+| `tail` | 2.0 | 2.0 | 2.0-2.2 | 91 |
+| `random` | 5.0-5.2 | 6.2-6.3 | 7.2-7.4 | 764-802 |
+| `all-at-once` | 7.6-7.8 | 8.9-9.2 | 9.8-10.6 | 1,291-1,304 |
+
+## Overload of `gollard` without admission credits
+
+These are runs of the **third release,** which had no [admission credits](../docs/flow-control.md#admission-credits). Both offer `gollard` with 1 KB rows.
+The seven 8-core machines have disks of 125 MiB/s and 3,000 IOPS and 10 million rows, and each of their runs lasts 10 minutes. The runs on one machine last 10 s, and the generators take up to 13 of its cores.
+
+| Cluster | Offered a second | Commits a second | 2-6 member cycles: p99; longest cycle, ms | `verify` |
+|---|---|---|---|---|
+| One machine | 45,000 | All | 16; 29 | Passes |
+| | 180,000, five runs | 72,000-87,000 (**76**-93% of the best) | **102-114;** 398 | Passes |
+| | 450,000 | 60,000 (**63%**) | 134; 342 | Passes |
+| Seven machines | 130,000 | **71,000** | 145; 553 | **6 violations of P9** in 78 million attempts |
+| | 350,000 | 58,000 (**82%**) | 204; 1,823 | Passes |
+
+The targets are 85% of the best goodput, a p99 of 20 ms at twice the capacity, and 120,000 a second on seven machines. The journal has the [flags and the other runs](past-measurements.md#overload), two of which failed.
+
+## Clusters of 4 to 900 machines
+
+![Throughput against machines](../docs/figures/throughput-by-machines.svg)
+
+Each point is the offered rate times the share that committed, retries included, in one 60 s run.
+Run `bench --part I/N --start-at TIME` on each generator. Each row is one run of 40 to 175 s on virtual machines behind a user-space tunnel.
+Their processor speeds differ by up to a factor of 2. A short cycle takes at least three round trips, so the 25 ms target is missed on that network.
+
+| Servers x cores | Commits/s | 2-6 members: p50 / p99, ms | Round trip p99, ms | CPU per commit, µs | `verify` |
+|---|---|---|---|---|---|
+| 5 x 8 | 120,000 | 14 / **44** | 8-15 | 145 | Passes |
+| The same, with fenced victims | 120,000 | 28 / **66** | 8-15 | 147 | Passes |
+| 4 x 8, the fewest that refuse nothing | 120,000 | 27 / **91** | 12-14 | 142 | Passes |
+| 8 x 8; 1.7% were refused and then retried | 240,000 | 27 / **85** | 12-21 | 126 | Passes |
+| 9 x 8; 0.07% likewise | 240,000 | 28 / **79** | 15-18 | 137 | Passes |
+| 100 x 4 | 120,000 | 33 / **104** | 22 | 877 | Passes |
+| 260 x 2, with a pause and a 130/130 partition | 120,000 | 45 / **896** | 28 | 1,137 | Passes |
+| 900 x 2, before the faults below | 120,000 | 27 / **162** | 30 | about 2,300 | **Fails P3 and P9** with the faults; see [limits.md](../docs/limits.md#cluster) |
+
+After one of seven machines loses power at peak, throughput is back to 95% in 1.0 s (target 3 s). Unaffected cycles have a p99 of
+41 ms (target 50). An idle node among 200 processes on one machine uses 1.9% of a core and 37 MiB.
+
+The next table shows the attempts that survive a fault at peak. The target for those open at one machine's fault is 99.9%.
+The seven machines ran without retries at about 55% CPU, with a median round trip of 3 ms. No attempt ended as `UNAVAILABLE`,
+although one link was also cut for 20 s, and `verify` passes. The interactive run refused nothing, and lost 20 of 10.6 million attempts.
+
+The pipelined run had three zones, small rows and 70,000 transactions a second. Its first two figures each count the open and the committing attempts together.
+
+| Servers x cores | Fault | Open, % | Committing, % | Begun during the fault, % |
+|---|---|---|---|---|
+| 7 x 8 | One pauses for 2 s | 99.996 | 99.93 | 100 |
+| 7 x 8 | One is isolated for 5 s | 99.993 | 100 | 100 |
+| 7 x 8 | One loses power | 99.992 | 100 | 99.9997 |
+| 7 x 8, pipelined | One loses power | 99.998 | 99.998 | 99.9999 |
+| 7 x 8, pipelined | A zone of two loses power | 100 | 100 | 99.98 |
+| 900 x 2 | Ten leaders lose power | 99.97 | 99.86 | 99.7 |
+| 900 x 2 | One leader pauses for 3 s | 99.996 | 100 | 99.4 |
+| 900 x 2 | A 450/450 partition of 4 s | 60 | 96.5 | 87.9 |
+
+These are single runs on the seven machines, with small rows and without `verify`:
+
+| Fault | Load | Result | Target |
+|---|---|---|---|
+| One loses power | 50 hot rows | The longest transaction takes 0.85 s, or 0.76 s pipelined; none is lost | 1 s |
+| One gets SIGTERM | 17,000 waiters behind holders of 20 s | It exits after 5.2 s; none is lost | Seconds; none |
+| A zone of two is cut off for 10 s | 50,000 a second, without shard affinity | Commits fall to 85% for one second; the longest transaction takes **2.3 s;** one is lost | Clients leave within 2 s |
+
+The 900 servers and their 100 generators start cold. Without faults, the median short cycle takes **7.3 round trips** of 3.7 ms (target 5).
+Cycles that close in the 3 s after the heal take up to **4.2 s** to break (target 2). With ten machines down, `status` takes 0.8 s, `locks top` 0.9 s and
+the page **1.4 s** (target 1). `verify` checks the 22 million attempts in 141 s on 8 cores.
+
+| Median node of the 900, without faults | Peer connections | Client connections | Process CPU, cores | Machine CPU with the tunnel, cores | Resident, MiB |
+|---|---|---|---|---|---|
+| Leader | 435 | 100 | 0.45 | 1.52 | 148 |
+| Follower | 65 | 0 | 0.20 | 0.44 | 77 |
+
+## Other figures of earlier releases
+
+None of these has been repeated on this release. Each link has the method and all runs.
+
+| Measure | Result | Target |
+|---|---|---|
+| [The detector's share](past-measurements.md#peak) of the server's CPU time at peak, without its socket writes | 1.2-1.7% | 2% |
+| Live heap per waiter, with 60,000 waiters | 1,528-1,540 bytes | 2,048 |
+| Goodput of `gollard` [beside sums of all rows, backups or 40 listings a second](past-measurements.md#beside-bulk-work) | **94**-105% | 95% |
+| The same beside 64 writers of 256 KiB rows | **20-94%** | 95% |
+| Change of the lifetime p99 at peak, if an [operator command](past-measurements.md#operator-commands-at-peak) runs every 2 s | -1% to +4% | +10% |
+| The same twice a second. Do not run `locks top`, `txn show` or `deadlocks` in a tight loop on a node's machine. | -3% to **+20%** | +10% |
+| [30 minutes at peak](past-measurements.md#long-runs-at-peak) with small rows: commits; lifetime p99; resident memory of all nodes | 216 million; 10.5 ms, and **25.3 ms** on a busy host; at most 5.8 GiB in three samples | |
+| Commit p99 in the first 15 s after a restart with 100 million rows | 90-184 ms | |
+| `verify` on 1.1 billion records | 185 s and 3.1 GiB | |
+
+## Overloads that lost goodput
+
+These have lost goodput, or delayed other transactions:
+
+| Limit | Load | Goodput, and other effects |
+|---|---|---|
+| CPU | `gollard` at [twice and five times](../docs/performance.md#overload) the capacity of one machine | 76-93%; 63% |
+| | Small transactions that [use no credits](../docs/flow-control.md#admission-credits), at five times the capacity (this release) | 61-81% in the simulator, and 30-60% on one shared core |
+| | `RunSteps` of 16 B on three nodes that share one core | 74-100% |
+| | Transactions of 64 KB to 3 MiB from several `Client`s, or with a class name each | 26-64% |
+| | Rows of 8 KB to 1 MiB, in a virtual machine that takes 30 µs to map a page | 49-100% |
+| | About 60,000 first calls a second with a lock timeout, from one Go process on six cores | 67-86%. That process saturates, and calls return after their limit. |
+| | The host of one machine takes half of its CPU time (this release) | Its [leaders leave](../docs/slow-nodes.md#balancing), but it can limit the writes as a follower. With more steal time, it causes elections and is avoided. |
+| Locks | Tens of thousands of pipelined calls queue for one row | 60-86%. With rows of 8 KB 25-31%, and a healthy node was avoided. |
+| | A stalled table whose transactions have 200 classes | It returns up to 6 s after the stall. |
+| Links | Writes of 64 KiB to 1 MiB | As low as 77%. Cycles take up to 0.7 s, and small commits have a p99 of 1-4 s. |
+| | Large pipelined calls of many `Client`s or classes, each of which may upload 1 MiB at once | 58-66% with twenty classes, and bystanders wait 7 s. Forty clients had cycles of 0.7 s, and more may exceed P3. |
+| | Reads of 128 KB or more toward several `Client`s | 68-89%. Small transactions keep as little as 13% of their rate. |
+| | Large replies to transactions without a deadline | Nothing paces them, so those hold their locks for as long as the replies queue. |
+| | One link is much slower than the others, on nodes that share cores | Its node may not count as [slow](../docs/slow-nodes.md), and then limits the cluster. |
+| Disks | The first 5 to 30 s of a write load | Up to twice what the disks sustain, because checkpoints are deferred. Later it can be half of that. |
+| | Commits of 3 MiB; rows of 1 KB with a log that holds 8 s of the disk's bandwidth | 73-86%; 84% |
+| | A sudden load of 16 KB rows at 300 IOPS | A fifth of the capacity for up to 12 s |

@@ -32,4 +32,8 @@
 //     deadlock with it, and each new one could add a cycle.
 //   - The grant carries the lock's rank. Reason: the reader is a new edge from the writer, and has missed the lock's
 //     probes.
+//
+// # Large releases
+//
+// An event loop frees the rows of transactions with more than 256 locks on a shard one transaction at a time.
 package locktable
