@@ -13,8 +13,10 @@ const (
 	overloadDelay                             = 20 * time.Millisecond
 	// reliefDuration is how long the moves for an overload take to have an effect.
 	reliefDuration = 500 * time.Millisecond
-	// overloadRoundCount is the duration of NodeLoad.wasOverloaded.
-	overloadRoundCount = 10
+	// overloadRoundCount is the duration of NodeLoad.wasOverloaded, which a lasting overload renews in time.
+	overloadRoundCount = 4
+	// The loads of equal nodes in an even overload differ by less than minOverloadExcess.
+	minOverloadExcess = 0.2
 	// usualRateWeight averages over about 2 s, so that a rate still shows the demand when admission has lowered it.
 	usualRateWeight, recentRateWeight = 0.05, 0.5
 	// A rate that has just risen by maxRateRatio has probably done so on all nodes, whose reports do not show it yet.
@@ -71,20 +73,20 @@ func (a *Agent) checkOverload() {
 }
 
 // relieveOverload offers a loop's shards until its demand has fallen to the loads of the targets.
-// It does nothing if most peers are overloaded too, because their loads then differ mostly by chance.
+// It does nothing if most peers are overloaded too or nearly as busy, because their loads then differ mostly by chance.
 func (p *planner) relieveOverload(loopIndex int, demand float64) {
 	p.overloadExpiryRound = p.round + overloadRoundCount
-	overloadedCount := 0
+	measuredLoad, busyCount := p.own.Loops[loopIndex], 0
+	demand = max(measuredLoad, demand)
 	for _, known := range p.peers {
-		if known.load.wasOverloaded || known.load.GetPeak() >= 1 {
-			overloadedCount++
+		if known.load.wasOverloaded || known.load.Loops[loopIndex%len(known.load.Loops)] > demand-minOverloadExcess {
+			busyCount++
 		}
 	}
-	if 2*overloadedCount >= len(p.peers) {
+	if 2*busyCount >= len(p.peers) {
 		return
 	}
-	measuredLoad := p.own.Loops[loopIndex]
-	p.own.Loops[loopIndex] = max(measuredLoad, demand)
+	p.own.Loops[loopIndex] = demand
 	for range maxRoundOfferCount {
 		moves, bestGains := p.findBestMoves(func(shard model.ShardID, target *peer) bool {
 			return p.own.findLoop(shard) == loopIndex && !target.load.wasOverloaded && !target.intake.isFull(reasonRelief)
