@@ -71,9 +71,9 @@ func (s *delaySignal) estimateCost(valueBytes int) float64 {
 	return max(s.costPerByte.get()*float64(valueBytes)-s.baseline.get(), 0)
 }
 
-// addJitterSample ignores the falls that the sender causes, by a drain or by values of valueBytes between small ones.
-func (s *delaySignal) addJitterSample(valueBytes int, delay time.Duration, isDrained bool) {
-	s.jitter.addSample(delay, isDrained || valueBytes > maxJitterValueBytes || s.estimateCost(valueBytes) >= float64(minValueCost))
+// addJitterSample ignores the falls that the sender causes: if isFallExpected, or by values of valueBytes between small ones.
+func (s *delaySignal) addJitterSample(valueBytes int, delay time.Duration, isFallExpected bool) {
+	s.jitter.addSample(delay, isFallExpected || valueBytes > maxJitterValueBytes || s.estimateCost(valueBytes) >= float64(minValueCost))
 }
 
 // compareDelay updates factor. The target exceeds the unloaded delay of valueBytes by allowance.

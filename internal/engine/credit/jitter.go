@@ -3,8 +3,8 @@ package credit
 import "time"
 
 const (
-	// A queue that windows keep standing varies by up to minJitter. maxJitter bounds what one stall can add to a later queue.
-	minJitter, maxJitter = 30 * time.Millisecond, 150 * time.Millisecond
+	// A queue that windows keep standing varies by up to minJitter. maxJitter bounds the feedback on a full link, whose longer queue varies more.
+	minJitter, maxJitter = 30 * time.Millisecond, 80 * time.Millisecond
 	// Above maxJitterValueBytes, a few senders' values alone make a queue vary by minJitter.
 	maxJitterValueBytes = 128 << 10
 	jitterRoundCount    = 32

@@ -213,7 +213,7 @@ func (w *Window) AddSample(sample Sample) {
 	w.disk.addSample(sample.ByteCount, sample.SyncDelay, now, 0, false)
 	isDrained := sample.SendTime < w.drain.endTime
 	w.disk.addJitterSample(w.largestBytes, sample.SyncDelay, isDrained)
-	w.link.addJitterSample(w.largestBytes, linkDelay, isDrained)
+	w.link.addJitterSample(w.largestBytes, linkDelay, isDrained || now < w.fragmentExpiry)
 	if isDrained { // Its low delay says nothing about the full window.
 		return
 	}
