@@ -29,6 +29,7 @@ Seven machines change their speed every 4-6 s. With pauses in periods of 40 ms, 
 | A lag counts only once a window has held entries back | One node loses 55%; 6 seeds | 1.2%; 0.7% |
 | An overloaded loop sheds leaders at once | Mixed noise in periods of 25 ms; 4 seeds | 1.2%; 0.4%. Without the delay of admission in its signal, 0.7%. |
 | A first call that is unanswered after 100 ms follows its leader too | The same; the 2 worst seeds | 0.7%; 0.3% |
+| Peers count as overloaded for 0.8 s instead of 2, and by the same loop only | Mixed noise; 4 seeds | 0.5%; 0.2-0.3% in four later builds |
 | A completed relief needs new evidence | One of five nodes at half speed, in a closed loop; 6 seeds | 9-11 moves; 7-9 |
 
 Any change to a schedule moves one seed's result by a factor of two, so only sums over seeds mean anything.
@@ -37,11 +38,14 @@ Any change to a schedule moves one seed's result by a factor of two, so only sum
 |---|---|
 | A relieved node takes leaders back after 20 s instead of 5, and counts as 10 points busier | A quarter fewer moves, but 0.5% late instead of 0.4% |
 | Relief by the moving averages only from an excess of 25 points | 15% fewer moves; 0.6% late |
+| A node's steal time is remembered for 20 s | 0.3% late instead of 0.2%. Real machines, which have more spare time, may still gain. |
+| A window's cut for an overshoot is undone if its bytes then arrive twice as fast | No clear gain, and a link that lost half of its bandwidth broke a cycle after 2.6 s |
 | An overloaded loop sheds 20 points more | 28% more moves; 0.7% late |
 
 So the moves stay at about 9 a second. The model's speeds change 1.4 times a second, and each change needs about four.
 
 **An overload is not a pause.** The first detector took two late checks for an overload, and one pause of 150 ms made both late. A message now counts only with its delay since the last check, and a loop with a light load is ignored.
+**Nor is it an even overload.** A closed loop on four equal real nodes moved 44 to 114 leaders, because most were not overloaded at the same moment. With a required excess of 20 points, three runs moved none.
 
 ## Jitter
 
@@ -54,6 +58,9 @@ fall by tens of milliseconds within a round trip. So the peak of such falls is a
 | Half of the largest fall between two samples | 34 MiB/s | 42 ms |
 | The largest fall within a round, beyond 20 ms | 72 MiB/s | 48 ms |
 | **The same beyond 30 ms, remembered for 32 rounds** | 74 MiB/s | 31 ms |
+
+**The first version allowed 120 ms, and fed back.** On a link full of 1 MiB reads, a longer queue varies more. In three seeds of `simulate load`, the cycles' p99 rose from 119-278 ms to 510-1,422 ms, and one violated P3.
+With 50 ms, and no jitter from fragments, it is 84-294 ms. A link full of 1 KB rows still has 253 ms instead of 154 in one seed.
 
 Removing the quarter of a lag that stays in flight was tried, since it exists for erratic disks too. Rows of 120 KB on a slow disk then needed over 5 s to show that node's lag, so it stays.
 
@@ -81,3 +88,14 @@ Six nodes of four cores ran 45,000 a second with a round trip of 7 ms and no inj
 | A fifth of the rate | 10.0 | 7.2 | 9.1 |
 
 **Wrong guess: pacing and the generator's few processors are those queues.** All load adds only 3 ms to a hop of 17. What remains is round trips and the hosts' pauses, so no priority for holders was added.
+
+## What remains on twelve machines
+
+A run of 170 s with the first version had one node killed, and two others with bursts of 50-68% steal time. Its windows had 0-1.4% late transfers, and chains and queues kept their limit.
+A third of the delayed transfers waited for their leader's own credit, a third had no mark, and 23% waited for their node's CPU.
+
+| Cause in the two worst windows | Evidence | Not built |
+|---|---|---|
+| A starved follower's lag stops some shards, whose commits then fill all slots of their loops | While it lagged by 1 s, two healthy nodes held 2,000 and 3,600 transfers at a load under 60% | Such commits give up their slots, and only first calls on those shards wait |
+| A starved leader's own windows shrink, which is no overload of its loops | It kept five leaders for 2 s at 55-63% steal time, and committed 200 a second | Count that delay as an overload while steal time is high |
+| Three machines slowed down within 3 s | Each shed its leaders in about 1 s, partly to the next of them | |
