@@ -1,8 +1,3 @@
-// Package recoveryplan decides how shards continue that have no quorum. It does no I/O.
-//
-// The caller sends every surviving node an empty Request, and passes the replies to Build. That changes nothing.
-// A Run then applies the Plan: it seals its shards on all survivors, repeats the choice from their final logs,
-// and makes one of them begin a generation. The others adopt it from that replica. spec/generations.pml models this.
 package recoveryplan
 
 import (

@@ -1,8 +1,3 @@
-// Package rejoin decides when a replica that has started may take part in its Raft group.
-//
-// The replica cannot tell whether its disk is old. It therefore queries its witnesses in two rounds: the first makes them
-// discard the votes and acknowledgments of its earlier incarnations, and the second finds all that those have decided.
-// The package has no state and no effects. spec/recovery.pml and spec/membership.pml model its rules.
 package rejoin
 
 import (
