@@ -2,7 +2,7 @@ package deadlock
 
 import "time"
 
-// These constants give the message bound of docs/detection.md. In any interval of length t, a lock
+// These constants give the message bound of doc.go. In any interval of length t, a lock
 // does something that costs c at most (t+budgetWindow)/c times, rounded up.
 const (
 	budgetWindow = 100 * time.Millisecond

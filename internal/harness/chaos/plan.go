@@ -10,7 +10,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// Kind names a kind of fault. docs/fault-testing.md describes each.
+// Kind names a kind of fault. The package documentation describes each.
 type Kind string
 
 // Fault kinds.
