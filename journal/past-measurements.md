@@ -512,3 +512,25 @@ These have lost goodput, or delayed other transactions:
 | Disks | The first 5 to 30 s of a write load | Up to twice what the disks sustain, because checkpoints are deferred. Later it can be half of that. |
 | | Commits of 3 MiB; rows of 1 KB with a log that holds 8 s of the disk's bandwidth | 73-86%; 84% |
 | | A sudden load of 16 KB rows at 300 IOPS | A fifth of the capacity for up to 12 s |
+
+## Time until a slow node is avoided
+
+The next table shows how soon a node is avoided.
+
+| Fault | Cluster | Avoided after | Cycle p99 before; from 3 s on | Longest cycle |
+|---|---|---|---|---|
+| Sends 150 ms late | Five local nodes on five cores, 2,000 txn/s of 1 KB rows | 1.0 s | 9.5; 10.9 ms | 0.9 s |
+| 300 ms round trip | | 1.0 s | 8.0; 10.2 ms | 1.1 s |
+| 8 Mbit/s | | 1.8 s | 8.7; 11.7 ms | 0.9 s |
+| A tenth of a CPU | | 1.7 s | 7.1; 7.6 ms | 0.1 s |
+| Writes take 450 ms | | 0.8 s | 8.8; 10.4 ms | 0.8 s |
+| Flapping | The same with 1 and 8 KB rows, nine runs | 2.1-4.3 s | | 0.7 s |
+| Sends 150 ms late | Seven machines near their capacity, 100,000 txn/s of small rows | 1.1 s | Normal from 3 s on | 2.1 s, with 50 members |
+| 50 Mbit/s | | 1.4 s | Normal from 3 s on | **2.7 s; 13 over 2 s** |
+
+Each other row is one run. With other row sizes, the local p99s often doubled; they also rose by up to 70% without a fault. [The journal](slow-nodes.md#results) has all runs.
+
+```sh
+edgechase chaos --data-dir slow --seed 33 --faults slow-round-trip --rate 2000 --duration 24s --fault-interval 20s --fault-duration 14s \
+    --param mean_wait=0s,cycle_share=0.05,rebooking_share=0,hot_share=0
+```

@@ -1,5 +1,3 @@
-// Package engine joins the state machines of one event loop: a coordinator, a router, and
-// the shard replicas with their Raft groups. It does no I/O; package scheduler drives it.
 package engine
 
 import (

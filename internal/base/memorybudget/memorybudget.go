@@ -1,8 +1,3 @@
-// Package memorybudget divides the memory of a node's process among its buffers.
-//
-// The owner of a buffer counts its bytes, and decides what happens at the limit. All limits come from the table below.
-// Like GOMEMLIMIT they belong to the process. Until SetMemory each has its maximum, so tests and the simulator do not depend on their machine.
-// See journal/memory-budgets.md.
 package memorybudget
 
 import (

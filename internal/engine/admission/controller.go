@@ -1,9 +1,3 @@
-// Package admission decides when a transaction may request its first lock. That is the only time at which it can
-// wait without blocking others, and the only time at which it may be refused (P9).
-//
-// Each event loop has a Limiter per class of transaction, which works like TCP's congestion window with explicit
-// notification. A transaction is marked when it meets congestion: at a lock, a CPU, a disk or a link. Marks shrink
-// the window of its class, and transactions that end without one grow it. No key is parsed.
 package admission
 
 import (

@@ -1,16 +1,3 @@
-// Package balancer moves shard leaders from loaded event loops to those with spare capacity.
-//
-// A load is the share of a resource's capacity that is in demand: 1 means saturated, and a queue raises it further.
-// Work is a weighted count of the messages that a shard receives per second. It is exact, but knows nothing of a machine's speed.
-//
-//	Agent, per event loop    measures the loop and the work of its shards, and starts the handovers
-//	└ planner, on loop 0     exchanges NodeLoads with the node's Raft peers, and offers them shards
-//	  └ assessMove           decides whether one move is worth making; both nodes call it
-//
-// The target of a move must accept its offer, and counts the shard's cost from then on. So many leaders
-// cannot overload one target, although each acts on an old report, and no node coordinates them.
-//
-// No promise of safety depends on this package: a wrong decision causes only a planned handover.
 package balancer
 
 import (

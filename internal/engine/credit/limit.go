@@ -1,7 +1,3 @@
-// Package credit keeps the queues of disks and links short, so that fences, pins and heartbeats do not wait behind row values.
-//
-// A Window bounds the bytes that one event loop has in flight toward one node, and follows their measured delay.
-// Work without credit waits in a Queue, where it can be overtaken. docs/flow-control.md gives an overview.
 package credit
 
 import (

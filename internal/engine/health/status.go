@@ -1,19 +1,3 @@
-// Package health finds a node that is much slower than its peers, so that the cluster can avoid it.
-//
-// A node and a few of its Raft peers probe each other. Each probe carries the sender's report: what it has measured
-// of the receiver, and the reference values with which to compare that. The receiver only tallies those reports,
-// because to a slow node every other one looks slow. It then acts like a draining node, so nobody else needs a verdict.
-//
-//	Agent, per event loop    samples the loop, and applies the node's Status to it
-//	└ monitor, on loop 0     exchanges the probes
-//	  ├ peerSet              selects the peers, and measures their round trips and outages
-//	  ├ benchmark, two       measures the bandwidth of the link and of the disk, only during congestion
-//	  ├ unloadedDisk         measures the disk without the node's own load, only if it looks slow
-//	  ├ computeScore         compares this node with the reports
-//	  ├ verdict              turns the scores of successive ticks into a Status
-//	  └ permitClient         limits the number of avoided nodes in a large cluster, through one permitRegistry
-//
-// No promise of safety depends on this package: a wrong Status causes only planned handovers and resumes.
 package health
 
 import "github.com/edgechase/edgechase/internal/base/codec"

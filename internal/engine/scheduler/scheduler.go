@@ -1,13 +1,3 @@
-// Package scheduler decides what an event loop runs next. The server and the simulator use the same one.
-//
-// Each Class of work has a queue and a weight, and gets its weighted share of the loop's measured time. An iteration
-// has one or more rounds. A round runs input in slices, sends the urgent frames after each, and ends with new
-// transactions, the timers, a flush, its messages to the loop itself, and all other frames. A Driver supplies the clocks and the network:
-//
-//	for {
-//		scheduler.RunIteration()
-//		// unless scheduler.HasWork(), sleep until the Inbox has input or until scheduler.GetNextDeadline()
-//	}
 package scheduler
 
 import (

@@ -1,18 +1,3 @@
-// Package snapshot opens and reads snapshots, and passes on the requests of a restore. It keeps nothing
-// between calls, so any event loop of any node serves any snapshot.
-//
-// A transaction is ordered when it has all its locks and sends its first commit request. A snapshot has the
-// transactions that were ordered before one real instant, which the opener creates:
-//
-//	opener          shard                                   coordinators of the exclusive holders
-//	  |--- hold ---->| grants nothing  ------ hold -------->| order no more of these
-//	  |<-------------|<------------- which are not ordered -|
-//	(the instant: every shard has answered)
-//	  |--- cut ----->| logs the cut; grants again -- end -->|
-//	  |<-------------| logs the seal once the ordered ones have ended
-//
-// Each replica pins its rows at the cut, and adds the writes of the ordered holders until the seal. A hold
-// ends by itself, and any doubt fails the attempt instead of a transaction. See spec/snapshots.pml.
 package snapshot
 
 import (
