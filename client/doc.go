@@ -8,22 +8,10 @@
 // An error from a call ends the transaction and releases its locks, except for a
 // *LimitError. RunTransaction retries the errors for which that is safe.
 //
-// # Details of pipelined calls
+// # Busy rows in pipelined calls
 //
-//   - Rows are locked in the order of their first steps. Write the busiest row last: it is then held for microseconds.
-//     In an earlier step it is held for a round trip, once the Client has seen that it is contended. A call with two
-//     busy rows on different shards holds one of them for four. Calls that name the same rows in different orders can
-//     deadlock, like any transactions.
-//   - After earlier calls, that holds only if the last step is an Add, or TxnOptions.RoutingKey names its row.
-//   - rows has each step's row after that step.
-//   - ErrRowsLost means that the transaction committed, but a failure lost the results of its Read or Add steps. Treat
-//     it as success if you do not need them.
-//   - After a *ConditionError, nothing was written, and all that the transaction read was consistent and durable.
-//   - Txn.CommitSteps ends an open transaction in the same way, with its buffered writes, and takes a lock timeout. It
-//     can be the last call in RunTransaction.
-//   - If its node fails before the commit, the client repeats the call on another node, and it takes effect once. A
-//     first call gets a new ID.
-//   - RunStepsOnce takes an idempotency key. It loses no rows, and any process can repeat it and get the first result.
+// A row in the last step is held for microseconds. In an earlier step it is held for a round trip, once the Client has
+// seen that it is contended. A call with two busy rows on different shards holds one of them for four round trips.
 //
 // # Time limits
 //

@@ -34,7 +34,7 @@
 //
 // # The records of a certificate
 //
-// This needs a running cluster and no event log. When a shard pins an edge, it encodes its pin record and restates the
+// "deadlocks check" needs no event log. When a shard pins an edge, it encodes its pin record and restates the
 // wait and the grant from its lock table. The detector passes those bytes on unread. The resolver adds its abort
 // record, and replicates all of them ahead of the certificate. They survive what the certificate survives, and are
 // deleted with it.

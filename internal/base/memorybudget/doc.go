@@ -23,7 +23,8 @@
 //   - Unread replies. Largest limit: 4 MiB per stream. At the limit: the node stops reading that stream.
 //   - Peer messages that the loop has not handled. Largest limit: 16 MiB per event loop. At the limit: the node stops
 //     reading that connection.
-//   - Unacknowledged frames. Largest limit: the credits. At the limit: see links for a peer that stops answering.
+//   - Unacknowledged frames. Largest limit: the credits. At the limit: package transport drops those for a
+//     peer that stops answering.
 //
 // A stream that is not read delays all its calls, of any class and beyond their limits. So the Go client sends the
 // commits of a class that has 256 KiB of unanswered values on a second stream. A pipelined call counts as a commit only

@@ -14,7 +14,8 @@
 //
 // # Loads and moves
 //
-// --json prints the same. status and the status page show the last two kinds of line. A shard is hot with a load of 20%
+// "shards top", status and the status page name the hot shards and the limiting node.
+// A shard is hot with a load of 20%
 // and four times the mean requests of the others. The most loaded node is the limiting one from 90% on.
 //
 // A load is the busy share of an event loop or of the node's cores, steal time included. A loop's queue delay adds to

@@ -51,9 +51,11 @@
 //
 // # Staged commits
 //
+// If the primary's rows were contended, the coordinator sends it their writes at the same time as the prepares. The
+// primary stages the commit: it keeps the writes in memory and passes the rows on. docs/commit.md has an example.
+//
 // Rules:
-//   - The primary keeps a reader's commit request until the staged commit is proposed. Reason: from then on, the table
-//     above applies.
+//   - The primary keeps a reader's commit request until the staged commit is proposed. Reason: from then on, the reader depends on it as on any early release.
 //   - If a fault aborts the staged commit, its readers' commits end as LOCK_LOST. Reason: their values never existed.
 //     They need not have used the failed node.
 //   - A reader of another shard's staged value is staged itself only if none of its grants left a queue, and only six

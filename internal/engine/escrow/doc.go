@@ -9,7 +9,8 @@
 //
 // # Increments that are not reserved
 //
-// The shard then returns the lock, and the coordinator asks for the row in exclusive mode. That waits for all holders,
+// If an increment cannot be reserved,
+// the shard returns the lock, and the coordinator asks for the row in exclusive mode. That waits for all holders,
 // so the detector treats it like any wait, and it upgrades nothing, so calls in one order still cannot deadlock, unless
 // they are resumed. Once the row is free, its value is exact, and the shard may downgrade the wait:
 //

@@ -5,7 +5,10 @@
 // The package only does the bookkeeping: its caller decides when locks may be granted
 // and released, and records each step.
 //
-// # Movement between the five levels of a queue
+// # Queue order
+//
+// The levels are: 1. upgrades; 2. transactions that others wait for; 3. other holders of a lock; 4. entrants, which
+// hold none; 5. entrants near their deadline. docs/contention.md says why. Waiters move between them by these rules:
 //
 //   - A queue of two or more is stalled after 50 ms without a grant. Its arrivals then send a notice to a holder, at
 //     most one per 50 ms. If that holder waits, it goes to the front of level 2, and the notice continues to a holder

@@ -30,7 +30,7 @@
 //
 // # Control information
 //
-// Purpose and messages and fields:
+// The messages and fields for each purpose:
 //   - Results: LockReply, ClaimReply and CommitReply each have their own Status type. LockReply.Failure has the
 //     client's outcome.
 //   - Byte credits: a CreditMarker follows row values on lane 0, and its receiver returns it. A larger message than its

@@ -6,7 +6,8 @@
 //
 // # Running
 //
-// The reference has all flags, and the parameters of each workload. --trace runs a trace instead of a workload, and
+// docs/reference/commands.md has all flags,
+// and the parameters of each workload. --trace runs a trace instead of a workload, and
 // edgechase trace prints a workload as one. To spread a load over several generators, give each the same flags and
 // --start-at, and its own --part I/N. bench dials about 30 leaders a second from its launch, and does not wait for
 // them. A transaction whose first leader is not connected takes an extra hop per call.

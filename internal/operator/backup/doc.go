@@ -1,6 +1,6 @@
 // Package backup copies all rows of a cluster to and from files: a directory of checksummed row files, or JSON Lines.
 // An archive is such a directory with a log of the later changes. Input is checked completely before the cluster is changed.
-// docs/backup.md describes the formats.
+// docs/backup.md describes the JSON Lines of an export.
 //
 // # Format
 //

@@ -8,6 +8,8 @@
 //
 // # Links
 //
+// Lane 0 is the main lane, 1 the bulk lane, and 2 the control lane.
+//
 // A link joins two nodes end to end, on one lane. A link uses a direct TCP connection if one works, and otherwise other
 // nodes relay its packets over the backbone. So no frame waits for a dial, and a cut that leaves the nodes connected
 // loses nothing.

@@ -26,7 +26,7 @@
 //   - survival: for each scheduled fault, the attempts that were open or committing at its start, or begun_during it:
 //     their total, and those lost as LOCK_LOST, UNAVAILABLE, OUTCOME_UNKNOWN or OVERLOADED. The last are also counted
 //     as refused. A loss counts for the last fault that the attempt overlaps.
-//   - scheduled_faults, inferred_faults, torn_tails, clock_skew_ms: see below.
+//   - scheduled_faults, inferred_faults, torn_tails, clock_skew_ms: see the documentation of package verify.
 //
 // # Groups of findings
 //

@@ -2,7 +2,7 @@
 //
 // A file is the checksum at the end of the previous file, and then frames. Each frame's checksum covers that of the one before it,
 // so no frame or file can be omitted, repeated or replaced. The caller stores the Position of the end durably, after SyncFiles.
-// Bytes beyond that position are not part of the log. docs/backup.md describes the format.
+// Bytes beyond that position are not part of the log. Package backup documents the format.
 package changelog
 
 import (
