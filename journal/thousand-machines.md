@@ -4,36 +4,42 @@
 The balancer, admission credits, lag avoidance and demotion have run on at most 24 machines. One machine has neither the cores, nor slow first packets, nor steal time.
 Smaller rehearsals with the same load per shard come first.
 
-**Answer so far.** Both rehearsals pass `verify`, with the final read and nothing unverified. **1,000 machines have not run:** no cluster of more than 500 was available.
+**Answer so far.** All three rehearsals pass `verify`, with the final read and nothing unverified. **1,000 machines have not run:** no cluster of more than 500 was available.
 
 ## Method
 
 Virtual machines of two cores, which a user-space tunnel on those cores joins; one of eight cores ran `verify`. TLS, no zones, 25,000 loaded rows and 300 transactions a second per shard, and no warm-up.
 Node IDs were assigned to machines at random, so the partition divides most shards. Half of the generators were on each side. The machines that lost power all began as leaders, and restarted after 8 s.
 
-A partition, and its heal, took 4 to 7 s to reach all machines. The fault schedule runs from the start of the first to the end of the second, so it excuses a cycle for up to that much longer than its own members were cut off.
+A partition, and its heal, took 4 to 8 s to reach all machines. The fault schedule runs from the start of the first to the end of the second, so it excuses a cycle for up to that much longer than its own members were cut off.
 
-## Rehearsals at ae4a76d0
+## Rehearsals
 
-Each column is one run. The first has more load per machine than 1,000 machines would, and the second has their ratio of shards to servers.
+Each column is one run, on its own machines. The 400 have more load per machine than 1,000 would, and the 300 have their ratio of shards to servers.
+27b4b6ca adds the changes for [starved machines](starved-machines.md), faster dials, and the fast relief of overloaded loops.
 
-| | 400 machines | 300 machines |
-|---|---|---|
-| Servers; generators; shards | 360; 39; 360 | 270; 29; 120 |
-| Offered, a second | 108,000 | 36,000 |
-| Power loss; partition | 10 at 20 s; from 45 to 59 s | 3 at 18 s; from 38 to 61 s, with 88 demotions |
-| Limit: the last arrival | 85 s | 95 s |
-| First generator: half ended; 90%; all | 44; 82; 103 s | 61; 86; 96 s |
-| Generators ended: half; 90%; last | 103; 108; 114 s | 96; 98; 99 s |
-| Committed | All 9,191,361 | All 3,425,227, except 1,406 that ended as `OUTCOME_UNKNOWN` |
-| Commits a second, thousands | 92-114; 7-20 in the partition; 67-83 for 7 s after it; then 111-179 | 32-43; 5-12 in the partition; 55-94 for 11 s after it |
-| Transfer of the first generator: p50; p99 | 0.40; 20 s | 0.04; 20 s |
-| Its commit call: p50; p99, ms | 91; 464 | 16; 196 |
-| Cycles of 2-6 members that no fault affected: p50; p99; longest, ms | 25; 247; 1,604 | 15; 159; 795 |
-| Median server before the partition: computing; kernel; disk; idle; stolen | 19; 47; 2; 24; 7% | 7; 21; 3; 49; 4% |
-| Servers with over half of their time stolen, in intervals of 9 to 16 s | 0 to 3 | 9 to 11 |
-| Per commit: process CPU; peer writes; packets; written | 1,916 µs; 9.9; not counted; 17.6 KB | 2,415 µs; 9.8; 15.2; 27.7 KB |
-| Why the last were last | The partition's backlog, on machines with a fifth of their time to spare | The schedule |
+| | 400 machines, ae4a76d0 | 300 machines, ae4a76d0 | 400 machines, 27b4b6ca |
+|---|---|---|---|
+| Servers; generators; shards | 360; 39; 360 | 270; 29; 120 | 360; 39; 360 |
+| Offered, a second | 108,000 | 36,000 | 108,000 |
+| Power loss | 10 at 20 s | 3 at 18 s | 10 at 20 s |
+| Partition; demotions | 45 to 59 s; none | 38 to 61 s; 88 | 45 to 63 s; 280 |
+| Limit: the last arrival | 85 s | 95 s | 85 s |
+| First generator: half ended; 90%; all | 44; 82; 103 s | 61; 86; 96 s | 44; 83; 100 s |
+| Generators ended: half; 90%; last | 103; 108; 114 s | 96; 98; 99 s | 100; 101; 103 s |
+| Committed | All 9,191,361 | All 3,425,227, except 1,406 that ended as `OUTCOME_UNKNOWN` | All 9,191,391 |
+| Thousands of commits a second: before the partition; in it | 92-114; 7-20 | 32-43; 5-12 | 98-114; 5-15 |
+| After it | 67-83 for 7 s; then 111-179 | 55-94 for 11 s | 100-114 for 3 s; then 132-188 |
+| Commit call of the first generator: p50; p99, ms | 91; 464 | 16; 196 | 71; 387 |
+| Cycles of 2-6 members that no fault affected: p50; p99; longest, ms | 25; 247; 1,604 | 15; 159; 795 | 12; 127; 1,704 |
+| Median server before the partition: computing; kernel; disk; idle; stolen | 19; 47; 2; 24; 7% | 7; 21; 3; 49; 4% | 19; 43; 4; 29; 4% |
+| Servers with over half of their time stolen, in intervals of 9 to 16 s | 0 to 3 | 9 to 11 | 3 to 6 |
+| Per commit: process CPU; written | 1,916 µs; 17.6 KB | 2,415 µs; 27.7 KB | 1,879 µs; 20.9 KB |
+| Per commit: peer writes; packets that servers sent | 9.9; not counted | 9.8; 15.2 | 9.4; 13.4 |
+| Why the last were last | The partition's backlog, on machines with a fifth of their time to spare | The schedule | That backlog |
 
-The 400 machines carried the rate, but did not sustain it: the backlog of the cold start lasted for about 25 s, and that of the partition until the end.
+The 400 machines carried the rate, but did not sustain it. In the last run, 2.4 to 4.7% of the transfers were late in four of the first five windows, and the partition's backlog lasted until the end.
+`OUTCOME_UNKNOWN` is the client's `OutcomeTimeout` of 10 s, which that partition outlasted.
 The release had 2 P3 and 6 P9 violations on 400 servers at 120,000 a second, in another run on other machines.
+
+**The margin is small.** A cycle took 1.7 of its 2 s, and 1,000 *simulated* nodes with harsher steal times have [late cycles after the heal](starved-machines.md).
