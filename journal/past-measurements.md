@@ -534,3 +534,69 @@ Each other row is one run. With other row sizes, the local p99s often doubled; t
 edgechase chaos --data-dir slow --seed 33 --faults slow-round-trip --rate 2000 --duration 24s --fault-interval 20s --fault-duration 14s \
     --param mean_wait=0s,cycle_share=0.05,rebooking_share=0,hot_share=0
 ```
+
+## Comparison: one hot row
+
+Commits a second, with `--workload hot-account`. A second shard adds an uncontended row before the hot one.
+Each system has a client count that suits it: 1,024 pipelined or 64 interactive for edgechase, 16 for MongoDB and 4 for PostgreSQL.
+The edgechase column is from [later runs](past-measurements.md#hot-rows-by-client-interface) on the same type of machine.
+
+| Form | edgechase | MongoDB | Speedup over MongoDB | PostgreSQL |
+|---|---|---|---|---|
+| Pipelined | 70,000-76,700 | 2,450-2,690 | 26-31 | 2,960-3,450 |
+| Pipelined, with a second shard | 41,600-49,200 | 75-85 | 490-660 | 2,940-3,310 |
+| Interactive | 2,270-2,380 | 176-198 | 11-14 | 1,830-1,970 |
+| Interactive, with a second shard | 1,460-1,540 | 61-69 | 21-25 | 1,600-1,680 |
+
+No cycle can form in this load, and edgechase and PostgreSQL abort nothing. MongoDB aborts 2.3-4.1 attempts per commit in the last
+three rows, which need a transaction.
+
+## Comparison: breaking a cycle
+
+A MongoDB transaction does not queue: one that writes a document that another has written aborts at once. So no cycle forms, and
+the comparable event is that the retries succeed. Times are medians in milliseconds, at the client, from the request that closes the ring.
+A run has 20 rings of 2 members and 4 of 50, on an idle system. Aborted members are retried.
+
+| | edgechase | MongoDB | Speedup over MongoDB | PostgreSQL |
+|---|---|---|---|---|
+| 2 members: until one has both rows | 2.1-2.4 | 23-40 | 10-17 | 1.5-1.6 |
+| Until both have committed | 6.8-7.5 | 49-73 | 7-10 | 4.0-4.4 |
+| Aborts per ring | 1 | 5.1-7.0 | | 1 |
+| 2 members, the second request 20 ms later: until one has both rows | 2.0-2.3 | 2.1-2.4 | **1.0-1.1** | 1.8-1.9 |
+| Aborts per ring | 1 | 3.2-3.5 | | 1 |
+| 50 members: until one has both rows | 11.0-11.4 | 4.2-5.5 | **0.4-0.5** | 3.7-4.2 |
+| Until all have committed | 93-107 | 126-142 | **1.2-1.5** | 40-52 |
+| Aborts per ring | 1 | 91-99 | | 1.3 |
+
+PostgreSQL has a `deadlock_timeout` of 1 ms here. With its default, it takes 1 s.
+
+## Comparison: CPU per commit
+
+Microseconds, summed over all server processes. Fixed rates run `gollard`'s transfers, with their hot set. The highest rate is a closed loop of `uniform`.
+
+| Transactions a second | edgechase | MongoDB | PostgreSQL |
+|---|---|---|---|
+| Pipelined: 1,000 | **3,330-3,600** | 15,800-16,400 | 309-313 |
+| 5,000 | **1,300-1,380** | Not sustained | 282-287 |
+| 20,000 | **610-634** | Not sustained | 296-320 |
+| Highest | 89-95 at 211,000-235,000 | 10,200-11,800 at 1,910-2,250 | 334-344 at 35,000-40,000 |
+| Interactive: 1,000 | **4,010-4,100** | 19,700-20,800 | 605-666 |
+| 5,000 | **1,510-1,580** | Not sustained | 565-640 |
+| 20,000 | **520-661** | Not sustained | 709; not sustained in two runs |
+| Highest | 101-107 at 168,000-189,000 | 11,700-12,700 at 1,800-1,980 | 715-761 at 17,700-20,600 |
+
+The CPU goal is met only at the highest rate. At most loads that one PostgreSQL server sustains, it is cheaper.
+
+## Comparison: method
+
+The systems run in turn, three times, on the [32-core virtual machine](../docs/performance.md) that also runs the load generator. They get the same
+transactions from the same runner, which retries aborts after a backoff that doubles from 1 ms to 1 s. Each load lasts 2 s, and rates and CPU time
+omit its first second. The table has 400,000 rows. After every load, each written row must pass the [balance check](../docs/benchmarking.md#the-balance-check).
+
+| Form | edgechase | MongoDB | PostgreSQL |
+|---|---|---|---|
+| Interactive | A call per lock, and one for the writes and the commit | `findAndModify` per lock, one `update`, and the commit | `SELECT ... FOR NO KEY UPDATE` per lock, and one round trip for the updates and the commit |
+| Pipelined | One call | One `$inc`; for several rows, one `update` of them all in a transaction, and the commit | Prepared `UPDATE ... SET balance = balance + $2` statements and the commit, in one round trip |
+
+MongoDB has no shared locks, so it does less: they are plain reads, which its pipelined form omits. With two shards, fewer of its transactions are cross-shard.
+`tools/peerbench` has the MongoDB driver and PostgreSQL's pipelined form. It is a separate module, and no part of the `edgechase` binary.
