@@ -15,6 +15,7 @@ import (
 const (
 	moduleRoot       = "../../.."
 	journalIndexPath = "journal/README.md"
+	manualIndexPath  = "docs/README.md"
 )
 
 var (
@@ -67,6 +68,16 @@ func TestJournalIndexListsEveryEntry(t *testing.T) {
 	for _, path := range listFiles(t, "journal/*.md") {
 		if name := filepath.Base(path); path != journalIndexPath && !slices.Contains(targets, name) {
 			t.Errorf("%s lacks the line \"- [TITLE](%s)\"", journalIndexPath, name)
+		}
+	}
+}
+
+func TestManualIndexListsEveryPage(t *testing.T) {
+	t.Chdir(moduleRoot)
+	targets := listLinks(t, manualIndexPath)
+	for _, path := range listFiles(t, "docs/*.md", "docs/reference/*.md") {
+		if name := strings.TrimPrefix(path, "docs/"); path != manualIndexPath && !slices.Contains(targets, name) {
+			t.Errorf("%s has no link to %s", manualIndexPath, name)
 		}
 	}
 }
