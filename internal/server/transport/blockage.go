@@ -118,7 +118,9 @@ func (l *link) receiveProgressPacket(source *connection, received *packet) {
 	switch {
 	case !l.hasCurrentIncarnations(received):
 	case received.kind != kindProgressReport:
+		padding := &l.transport.firstPadding
 		if received.kind == kindBlockedQuery {
+			padding = &l.transport.repeatedPadding
 			l.reportBlockage()
 		}
 		if l.deliveryMutex.TryLock() {
@@ -129,7 +131,7 @@ func (l *link) receiveProgressPacket(source *connection, received *packet) {
 		report := l.makePacket(kindProgressReport)
 		report.lane, report.sequence = wire.LaneControl, l.blockage.readBytes.Load()
 		if report.sequence == l.blockage.reportedBytes && received.sequence > l.receivedSequence {
-			l.transport.needsPadding.Store(true)
+			padding.isSet.Store(true)
 		}
 		l.blockage.reportedBytes = report.sequence
 		l.transport.getLink(l.peer, wire.LaneControl).packetCount.Add(1)
@@ -159,7 +161,7 @@ func (l *link) recordReport(readBytes uint64) {
 	case state.waitTicks >= detourTicks:
 		state.remainingDetourTicks = detourDurationTicks
 	case readBytes == state.progressBytes && state.waitTicks <= 4*queryTicks:
-		l.transport.needsPadding.Store(true)
+		l.transport.firstPadding.isSet.Store(true)
 	}
 }
 

@@ -136,15 +136,18 @@ func TestHeartbeatsStopOnALinkWithOnlySmallFrames(t *testing.T) {
 					node.Flush()
 				}
 				time.Sleep(time.Second)
-				f.losesLargeWrites.Store(&test.isLost)
-				f.nodes[test.from-1].Send(test.to, wire.LaneMain, make([]byte, 2000))
-				f.nodes[test.from-1].Flush()
-				time.Sleep(1300 * time.Millisecond)
-				require.Zero(t, f.countHeartbeats(10*time.Second))
+				// The padding that is repeated during one fault must not delay that of the next, whenever it ends.
+				for faultIndex := range 5 {
+					f.losesLargeWrites.Store(&test.isLost)
+					f.nodes[test.from-1].Send(test.to, wire.LaneMain, make([]byte, 2000))
+					f.nodes[test.from-1].Flush()
+					time.Sleep(1300 * time.Millisecond)
+					require.Zero(t, f.countHeartbeats(10*time.Second+time.Duration(faultIndex)*500*time.Millisecond), "fault %d", faultIndex)
 
-				f.healAll()
-				time.Sleep(time.Second)
-				require.EqualValues(t, 2, f.received.counts[wire.LaneMain].Load())
+					f.healAll()
+					time.Sleep(time.Second)
+					require.EqualValues(t, 2+faultIndex, f.received.counts[wire.LaneMain].Load())
+				}
 				require.InDelta(t, 10, f.countHeartbeats(time.Second), 1)
 			})
 		})
@@ -164,7 +167,7 @@ func TestSparseBackbonePadsOnlyLinksWithHeartbeats(t *testing.T) {
 			sender.sendFrame(2)
 		}
 		previousBytes := sender.GetStats().SentBytes
-		sender.needsPadding.Store(true)
+		sender.firstPadding.isSet.Store(true)
 		time.Sleep(time.Second)
 		require.EqualValues(t, 1, (sender.GetStats().SentBytes-previousBytes)/paddingBytes)
 	})

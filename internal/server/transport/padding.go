@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"sync/atomic"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -12,7 +13,7 @@ import (
 const (
 	// paddingBytes exceeds a jumbo frame.
 	paddingBytes = 10 << 10
-	// paddingIntervalTicks is the least time between two such exchanges of a node.
+	// paddingIntervalTicks is the least time between two such exchanges of a paddingTrigger.
 	paddingIntervalTicks = 40
 )
 
@@ -22,12 +23,26 @@ var (
 	paddingReply   = bytes.Repeat([]byte{0xfe}, paddingBytes)
 )
 
+// paddingTrigger limits the rate of the exchanges for one cause.
+type paddingTrigger struct {
+	isSet    atomic.Bool
+	nextTick int64 // belongs to the monitor goroutine
+}
+
+func (p *paddingTrigger) takeIfDue(tick int64) (isDue bool) {
+	if isDue = p.isSet.Swap(false) && tick >= p.nextTick; isDue {
+		p.nextTick = tick + paddingIntervalTicks
+	}
+	return isDue
+}
+
 // sendDuePadding runs every tick. It omits the links that checkBlockage does, and those whose frames are already late.
 func (t *Transport) sendDuePadding(links []*link, tick int64) {
-	if !t.needsPadding.Swap(false) || tick < t.nextPaddingTick {
+	if t.firstPadding.takeIfDue(tick) {
+		t.repeatedPadding.nextTick = t.firstPadding.nextTick
+	} else if !t.repeatedPadding.takeIfDue(tick) {
 		return
 	}
-	t.nextPaddingTick = tick + paddingIntervalTicks
 	for _, l := range links {
 		if l.lane == wire.LaneMain && l.direct.Load() != nil && t.mayCarryHeartbeats(l.peer) {
 			l.sendPadding(paddingRequest)
