@@ -118,3 +118,18 @@ A search of 200 new seeds from 3001 then failed three, on a build that took the 
 
 On real processes, `link-writes-1000B-200%` gave 87, 74, 55, 96 and 79%. All but the last shared their cores with a search. On idle cores, a drain every 3 s gave 89%,
 and a link allowance of 12 ms 88%. Both exceed the queue limit of `credit/window_test.go` with 32 senders of 8 KB values, and were not kept.
+
+## The simulator's tests needed 14.5 GB on two cores
+
+**Problem.** The tests of lagging nodes write rows of 120 KB, and each took 3 to 11 GB. A heap profile showed three owners, and no leak:
+
+| Owner | One test with three replicas; with five | Change |
+|---|---|---|
+| The Raft logs of the simulated disks | 1.1 GB; not measured | `memstore` compresses entries, whose rows are padding. |
+| Their retained logs | none; 1.0 GB | The same. Sizes and blocks are still computed from the original entries, so no schedule changes. |
+| The nodes' entries in memory | 0.7 GB; 2.1 GB | None. They are within the product's budget, and a smaller one would change the tests. |
+
+The garbage collector doubled all that, so the tests also have a soft limit of 2 GiB per core. Alone, it could not have helped: the live heap was too large.
+
+**Measured.** The test with three replicas fell from 4.0 to 1.6 GB with the first change alone. With all, the largest tests together peak at 4.2 GB with `GOMAXPROCS=2`.
+In a process of its own, no other test exceeded 2.9 GB. The whole test command was not run on a machine with 8 GB.
