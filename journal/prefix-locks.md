@@ -51,4 +51,14 @@ The row store now remembers the empty range at the start of a scan, and corrects
 | Jobs of 5 ms | 89-101%, of about 2,000 a second |
 | Jobs without work | **75-77%**, of about 7,000 a second |
 
+Point reads have since become cheaper, and `scanbench` now alternates its cases every 200 ms, because the machine's speed changed more than their ratio. Three alternating runs on six cores:
+
+| | Before | With a pooled buffer for the page, and no goroutine for a single read |
+|---|---|---|
+| 20 rows of 100 bytes, rate of 32 clients | 1.66, 1.86, 1.72 | 1.64, 1.67, 1.82 |
+| 20 rows of 2,000 bytes | 2.92, 2.83, 3.16 | **2.60, 2.61, 2.21** |
+| One queue with empty jobs | 78%, 87%, 90% | 84%, 87%, 86% |
+
+The queue's gain comes from the method, not from that change. A page of 40 KB has a flat profile: TLS and sockets take a fifth of the nodes' time, the read outside the event loop another, and a client needs twice the time of a point read for it too.
+
 `BenchmarkCommit`, both versions at once on one core: from 0.1% less to 1.7% more CPU time in six pairs.

@@ -2,7 +2,9 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
@@ -59,10 +61,19 @@ type RowPage struct {
 // AddRow appends a row if limit allows, and reports whether it did.
 func (p *RowPage) AddRow(key, value []byte, limit PageLimit) bool {
 	if p.CheckLimit(key, len(value), limit) {
+		if p.Rows == nil {
+			p.Rows = bufferpool.Allocate(estimatePageBytes(model.ComputeRowBytes(len(key), len(value)), limit))[:0]
+		}
 		p.Rows = p.Rows.AppendRow(key, value)
 		p.RowCount++
 	}
 	return !p.HasMore
+}
+
+// estimatePageBytes returns the first capacity of a page, which holds a short page of rows like its first one.
+func estimatePageBytes(rowBytes int, limit PageLimit) int {
+	const maxRowCount, maxBytes = 32, 128 << 10
+	return max(min(rowBytes*min(limit.RowCount, maxRowCount), limit.ByteCount, cmp.Or(limit.MaxPageBytes, maxBytes), maxBytes), rowBytes)
 }
 
 // CheckLimit reports whether a row fits, and otherwise ends the page before it. The value need not have been read.

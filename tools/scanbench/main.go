@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +38,41 @@ func runWorkers(workerCount int, duration time.Duration, step func(worker int) e
 	}
 	workers.Wait()
 	return errors.Join(failures...)
+}
+
+// timeCases runs each of caseCount cases for l.duration, and returns their timings.
+// The cases take turns, so that a change of the machine's speed affects them equally.
+func (l *load) timeCases(caseCount int, step func(caseIndex, worker int) error) ([]timing, error) {
+	const turnDuration = 200 * time.Millisecond
+	timings := make([]timing, caseCount)
+	for turn := range caseCount * int(max(l.duration/turnDuration, 1)) {
+		caseIndex, latencies, turnStartTime := turn%caseCount, make([][]time.Duration, l.workerCount), time.Now()
+		if err := runWorkers(l.workerCount, turnDuration, func(worker int) error {
+			startTime := time.Now()
+			err := step(caseIndex, worker)
+			latencies[worker] = append(latencies[worker], time.Since(startTime))
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		timed := &timings[caseIndex]
+		timed.duration += time.Since(turnStartTime)
+		timed.latencies = slices.Concat(append(latencies, timed.latencies)...)
+		slices.Sort(timed.latencies)
+	}
+	return timings, nil
+}
+
+// timing has the sorted latencies of the steps of one case, and the duration of its turns.
+type timing struct {
+	latencies []time.Duration
+	duration  time.Duration
+}
+
+func (t timing) computeRate() float64 { return float64(len(t.latencies)) / t.duration.Seconds() }
+
+func (t timing) getPercentile(percent int) time.Duration {
+	return t.latencies[len(t.latencies)*percent/100].Round(time.Microsecond)
 }
 
 // putRows writes rowCount rows of valueBytes under prefix.

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
-	"time"
 
 	"github.com/edgechase/edgechase/client"
 )
@@ -24,19 +22,16 @@ func (l *load) timePages(ctx context.Context) error {
 				return err
 			}
 		}
-		for _, scan := range []client.ScanOptions{{}, {Limit: 20}, {Limit: 20, Descending: true}, {Limit: 2000}} {
-			latencies := make([][]time.Duration, l.workerCount)
-			if err := runWorkers(l.workerCount, l.duration, func(worker int) error {
-				startTime := time.Now()
-				err := l.readRandomRows(ctx, formatPrefix(rand.IntN(tagCount)), scan)
-				latencies[worker] = append(latencies[worker], time.Since(startTime))
-				return err
-			}); err != nil {
-				return err
-			}
-			all := slices.Sorted(slices.Values(slices.Concat(latencies...)))
-			fmt.Printf("%4d-byte values, limit %4d, descending %-5t: %6.0f transactions/s, p50 %v, p99 %v\n", valueBytes, scan.Limit, scan.Descending,
-				float64(len(all))/l.duration.Seconds(), all[len(all)/2].Round(time.Microsecond), all[len(all)*99/100].Round(time.Microsecond))
+		scans := []client.ScanOptions{{}, {Limit: 20}, {Limit: 20, Descending: true}, {Limit: 2000}}
+		timings, err := l.timeCases(len(scans), func(caseIndex, _ int) error {
+			return l.readRandomRows(ctx, formatPrefix(rand.IntN(tagCount)), scans[caseIndex])
+		})
+		if err != nil {
+			return err
+		}
+		for index, timed := range timings {
+			fmt.Printf("%4d-byte values, limit %4d, descending %-5t: %6.0f transactions/s (%.2f point reads each), p50 %v, p99 %v\n", valueBytes, scans[index].Limit,
+				scans[index].Descending, timed.computeRate(), timings[0].computeRate()/timed.computeRate(), timed.getPercentile(50), timed.getPercentile(99))
 		}
 	}
 	return nil

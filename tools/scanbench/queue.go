@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/edgechase/edgechase/client"
@@ -13,26 +12,25 @@ import (
 func (l *load) timeQueues(ctx context.Context) error {
 	const maxJobsPerSecond = 60_000
 	for _, workTime := range []time.Duration{0, 5 * time.Millisecond} {
-		var rates []float64
-		for _, queueCount := range []int{l.workerCount, 1} {
-			formatPrefix := func(worker int) string {
-				return fmt.Sprintf("{%d}jobs/%s/%d/%v/", worker%queueCount, l.name, queueCount, workTime)
-			}
-			jobCount := int(min(maxJobsPerSecond, 1.1*float64(l.workerCount)/workTime.Seconds()) * l.duration.Seconds())
+		queueCounts := []int{l.workerCount, 1}
+		formatPrefix := func(caseIndex, worker int) string {
+			return fmt.Sprintf("{%d}jobs/%s/%d/%v/", worker%queueCounts[caseIndex], l.name, caseIndex, workTime)
+		}
+		jobCount := int(min(maxJobsPerSecond, 1.1*float64(l.workerCount)/workTime.Seconds()) * l.duration.Seconds())
+		for caseIndex, queueCount := range queueCounts {
 			for queue := range queueCount {
-				if err := l.putRows(ctx, formatPrefix(queue), jobCount/queueCount, 100); err != nil {
+				if err := l.putRows(ctx, formatPrefix(caseIndex, queue), jobCount/queueCount, 100); err != nil {
 					return err
 				}
 			}
-			var finishedCount atomic.Int64
-			if err := runWorkers(l.workerCount, l.duration, func(worker int) error {
-				finishedCount.Add(1)
-				return l.finishJob(ctx, formatPrefix(worker), workTime)
-			}); err != nil {
-				return err
-			}
-			rates = append(rates, float64(finishedCount.Load())/l.duration.Seconds())
 		}
+		timings, err := l.timeCases(len(queueCounts), func(caseIndex, worker int) error {
+			return l.finishJob(ctx, formatPrefix(caseIndex, worker), workTime)
+		})
+		if err != nil {
+			return err
+		}
+		rates := []float64{timings[0].computeRate(), timings[1].computeRate()}
 		fmt.Printf("jobs of %v: %.0f/s from %d queues, %.0f/s from one (%.0f%%)\n", workTime, rates[0], l.workerCount, rates[1], 100*rates[1]/rates[0])
 	}
 	return nil

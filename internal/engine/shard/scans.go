@@ -4,6 +4,7 @@ import (
 	"math"
 	"strings"
 
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -66,12 +67,15 @@ func (r *lockReplier) findUnappliedWrite(lockKey string) (leastKey string) {
 	return leastKey
 }
 
-// readScan passes done the value that answers the last request of reader, which scans prefix.
+// readScan passes done the value that answers the last request of reader, which scans prefix. It is valid during that call.
 func (r *lockReplier) readScan(reader *transaction, prefix string, done func(model.Value, error)) {
 	if scan := reader.State.request.reads.scan; scan.SkipsLocked {
 		r.selector.startSelection(reader, prefix, scan, done)
 	} else {
-		r.readPage(prefix, scan, done)
+		r.readPage(prefix, scan, func(page model.Value, err error) {
+			done(page, err)
+			bufferpool.Release(page.Data)
+		})
 	}
 }
 

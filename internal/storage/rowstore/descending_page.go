@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/valuefile"
@@ -20,6 +21,7 @@ func (v *rowView) ReadDescending(keys storage.KeyRange, limit storage.PageLimit,
 			return storage.RowPage{}, err
 		}
 		page, err := v.readPage([]storage.KeyRange{{Start: start, End: keys.End}}, storage.PageLimit{RowCount: limit.RowCount, ByteCount: math.MaxInt})
+		defer bufferpool.Release(page.Rows)
 		return storage.RowPage{Rows: page.Rows.ReverseRows(), RowCount: page.RowCount, HasMore: hasMore}, err
 	}, done)
 }

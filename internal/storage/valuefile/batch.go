@@ -75,7 +75,8 @@ type extent struct {
 
 // NewBatch returns an empty Batch. openFile must be safe for concurrent use.
 func NewBatch(pool *ReadPool, openFile func(number uint64) (File, error)) *Batch {
-	return &Batch{pool: pool, openFile: openFile}
+	const initialRequestCount = 32
+	return &Batch{pool: pool, openFile: openFile, requests: make([]request, 0, initialRequestCount)}
 }
 
 // AddValue returns the argument for WaitForValue. It retains key, and must precede Start.
@@ -90,9 +91,12 @@ func (b *Batch) AddValue(key []byte, pointer Pointer) (index int) {
 	return len(b.requests) - 1
 }
 
-// Start begins the reads.
+// Start begins the reads. It completes a single one itself, which costs less than a goroutine.
 func (b *Batch) Start() {
-	b.planExtents()
+	if b.planExtents(); len(b.extents) == 1 {
+		b.readExtents()
+		return
+	}
 	for range min(len(b.extents), cap(b.pool.readSlots)) {
 		b.workers.Go(b.readExtents)
 	}
