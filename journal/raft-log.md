@@ -44,7 +44,7 @@ of 120 bytes per second in all, each with a state. CPU time includes the driver'
 The runs end before the first truncation, so the shared log never recycled a segment and Pebble had no tombstones.
 The shared log wins every row. It has three costs:
 
-- Entries cannot be read back at run time. A follower that lags beyond the in-memory log needs a snapshot.
+- Entries cannot be read back by index at run time. That took the [retained log](retained-log.md) and its [references](feed-references.md).
 - One shard that does not truncate retains all later segments. `GetReclaimIndex` makes that shard checkpoint.
 - A restart reads the whole log. For 460 MB (`BenchmarkRecovery`) that took 1.82, 1.91 and 1.85 s, and 1.37, 1.37
   and 1.34 s with a reused read buffer and shared allocations. A noisier series gave 1.9-4.3 s against 1.4-2.5 s.

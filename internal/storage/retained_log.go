@@ -66,6 +66,9 @@ type RetainedLog interface {
 	FindBaseIndex(maxBytes int64) uint64
 	// ComputeShare returns ComputeRetainedShare for this log among those of its node.
 	ComputeShare(totalBytes int64) int64
+	// AllowReferences lets later appends refer to entries in the files of the Log instead of copying them. Such entries can
+	// leave the share of ComputeShare earlier, so FindBaseIndex may pass them whatever its maxBytes. It is cheap enough to repeat.
+	AllowReferences(isAllowed bool)
 	// Append adds entries, which must not be empty and must not change until done. They replace the whole log unless they
 	// continue it in the same history. Only Read and the getters may be called until done.
 	Append(history uint64, entries LogRange, done func(error))

@@ -11,6 +11,8 @@ const (
 	// An append starts at a random size from half of rollingAppendBytes to all of it, which pays for its sync. Evenly loaded
 	// replicas would otherwise all append at once. A replica with less waits until the memory or the Raft log is short.
 	rollingAppendBytes = 256 << 10
+	// The entries that a member lacks wait in memory for up to maxHoldTicks. Later they are stored as copies, because references can expire earlier than its hold.
+	maxHoldTicks = 30
 )
 
 // rollingRetention moves entries to the retained log early if StateMachine.GetRetainedLogBytes asks for all of them.
@@ -22,18 +24,31 @@ type rollingRetention struct {
 	backlogBytes int
 	// appendBytes is the backlog at which the next append starts, or 0 before the first tick.
 	appendBytes int
+	// holdTicks is the number of consecutive ticks in which a member has had a hold.
+	holdTicks int
 }
 
 // runTick must follow checkpointer.trimMemoryLog.
 func (r *rollingRetention) runTick(env *environment, applier *applier) {
 	log := applier.log
-	if r.backlogBytes = 0; !applier.hasRows || applier.machine.GetRetainedLogBytes() == 0 {
+	isRolling := applier.hasRows && applier.machine.GetRetainedLogBytes() > 0
+	if r.holdTicks++; len(log.holds) == 0 {
+		r.holdTicks = 0
+	}
+	allowsReferences := isRolling && r.holdTicks <= maxHoldTicks && applier.replay == nil
+	log.retained.AllowReferences(allowsReferences)
+	if r.backlogBytes = 0; !isRolling {
 		return
 	}
 	if env.tickCount%settlingTicks == 0 {
 		r.settledIndex, r.nextSettledIndex = r.nextSettledIndex, log.applied.Index
 	}
 	lastIndex := min(r.settledIndex, log.replicatedIndex, log.applied.Index, log.getWrittenIndex())
+	for _, hold := range log.holds {
+		if allowsReferences {
+			lastIndex = min(lastIndex, hold.Index)
+		}
+	}
 	if r.appendBytes == 0 {
 		r.appendBytes = 1 + env.context.Random.IntN(rollingAppendBytes)
 	}

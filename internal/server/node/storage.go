@@ -41,6 +41,7 @@ func (s *server) openStorage() error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	s.retained.UseRaftLog(s.raftLog)
 	s.options.Logger.Info("storage opened", "rows", rowsTime, "raft_log", raftLogTime, "event_log", eventLogTime)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -18,13 +19,16 @@ import (
 
 // docs/storage.md describes this format. A file of another version has another suffix, and is deleted.
 const (
-	fileNameFormat   = "%d-%016x-%016x.log1"
+	fileNameFormat   = "%d-%016x-%016x-%x.log1"
 	blockHeaderBytes = 52
 	// blockContentBytes ends a block. It is the unit of a read.
 	blockContentBytes = 512 << 10
 )
 
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+var (
+	checksumTable = crc32.MakeTable(crc32.Castagnoli)
+	errChecksum   = errors.New("checksum mismatch")
+)
 
 // fileID is the name of a file.
 type fileID struct {
@@ -32,14 +36,16 @@ type fileID struct {
 	// series is random. The files that share it continue each other.
 	series    uint64
 	baseIndex uint64
+	// firstSegment is at most the segment of each reference in the file. It is 0 for a file without references.
+	firstSegment uint64
 }
 
 func (id fileID) formatName() string {
-	return fmt.Sprintf(fileNameFormat, id.shard, id.series, id.baseIndex)
+	return fmt.Sprintf(fileNameFormat, id.shard, id.series, id.baseIndex, id.firstSegment)
 }
 
 func parseFileName(name string) (id fileID, isValid bool) {
-	_, err := fmt.Sscanf(name, fileNameFormat, &id.shard, &id.series, &id.baseIndex)
+	_, err := fmt.Sscanf(name, fileNameFormat, &id.shard, &id.series, &id.baseIndex, &id.firstSegment)
 	return id, err == nil && id.formatName() == name
 }
 
@@ -55,8 +61,11 @@ type blockHeader struct {
 	FrameBytes, FrameChecksum uint32
 }
 
-// blockContent is the content of a frame. Its entries have no index.
-type blockContent struct{ entries []raftpb.Entry }
+// blockContent is the content of a frame. Its entries have no index, and those with a reference no data.
+type blockContent struct {
+	entries    []raftpb.Entry
+	references []reference
+}
 
 func (b *blockContent) Code(c *codec.Codec) {
 	codec.Slice(c, &b.entries, func(c *codec.Codec, entry *raftpb.Entry) {
@@ -64,6 +73,7 @@ func (b *blockContent) Code(c *codec.Codec) {
 		codec.Int(c, &entry.Type)
 		codec.Bytes(c, &entry.Data)
 	})
+	codec.Slice(c, &b.references, func(c *codec.Codec, coded *reference) { coded.Code(c) })
 }
 
 // blockEncoder keeps its buffers between blocks.
@@ -73,13 +83,19 @@ type blockEncoder struct {
 }
 
 // encodeBlock returns a block with a prefix of entries, valid until the next call, and the other entries.
-func (e *blockEncoder) encodeBlock(id fileID, history uint64, entries storage.LogRange, scheduler *diskio.Scheduler) (block []byte, rest storage.LogRange) {
+func (e *blockEncoder) encodeBlock(id fileID, history uint64, entries storage.LogRange, references []reference, scheduler *diskio.Scheduler) (block []byte, rest storage.LogRange) {
 	count := 0
 	for byteCount := 0; count < len(entries.Entries) && byteCount < blockContentBytes; count++ {
 		byteCount += entries.Entries[count].Size()
 	}
 	rest = entries.SelectAfter(entries.Base.Index + uint64(count))
-	e.content = e.codec.Append(e.content[:0], &blockContent{entries.Entries[:count]})
+	content := blockContent{entries: slices.Clone(entries.Entries[:count])}
+	for _, next := range references {
+		if entries.Base.Index < next.entryIndex && next.entryIndex <= rest.Base.Index {
+			content.entries[next.entryIndex-entries.Base.Index-1].Data, content.references = nil, append(content.references, next)
+		}
+	}
+	e.content = e.codec.Append(e.content[:0], &content)
 	e.block = scheduler.AppendFrame(append(e.block[:0], make([]byte, blockHeaderBytes)...), e.content)
 	frame := e.block[blockHeaderBytes:]
 	// This fails only for a type without a fixed size.
@@ -107,9 +123,9 @@ func findBlock(file io.ReaderAt, id fileID, fileBytes int64, index uint64) (foun
 	return found, frameOffset, nil
 }
 
-func decodeFrame(id fileID, header blockHeader, frame []byte) (storage.LogRange, error) {
+func decodeFrame(id fileID, header blockHeader, frame []byte) (storage.LogRange, []reference, error) {
 	if id.computeChecksum(frame) != header.FrameChecksum {
-		return storage.LogRange{}, errors.New("checksum mismatch")
+		return storage.LogRange{}, nil, errChecksum
 	}
 	var block blockContent
 	content, err := compression.DecodeFrame(nil, frame)
@@ -122,5 +138,5 @@ func decodeFrame(id fileID, header blockHeader, frame []byte) (storage.LogRange,
 	for index := range block.entries {
 		block.entries[index].Index = header.Base.Index + 1 + uint64(index)
 	}
-	return storage.LogRange{Base: header.Base, Entries: block.entries}, err
+	return storage.LogRange{Base: header.Base, Entries: block.entries}, block.references, err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/storage"
 	"github.com/edgechase/edgechase/internal/storage/diskshare"
+	"github.com/edgechase/edgechase/internal/storage/wal"
 )
 
 // A file ends at 1/filesPerLog of its log's size, within these bounds. It is the unit of truncation, and a read scans its block headers.
@@ -26,6 +27,8 @@ var errNoSpace = errors.New("the volume has no space for retained entries")
 type logFile struct {
 	fileID
 	sizeBytes int64
+	// entryBytes is the size of the entries that this process has appended, before references and compression.
+	entryBytes int64
 }
 
 // shardLog implements storage.RetainedLog.
@@ -38,6 +41,8 @@ type shardLog struct {
 	extent storage.RetainedExtent
 	// isAppendable means that this process has written the last file, so that it has no torn end.
 	isAppendable bool
+	// isPoolUser means that segmentPool.userCount includes this log, and isTracked that the Raft log records the locations of its entries.
+	allowsReferences, isPoolUser, isTracked bool
 	// lastWrite is closed once all appends and deletions so far have ended. It is nil before the first.
 	lastWrite chan struct{}
 }
@@ -56,7 +61,7 @@ func (s *Store) recoverLog(ids []fileID) *shardLog {
 			file.sizeBytes = info.Size()
 		}
 		if files == nil && isOneSeries {
-			_ = s.readFile(file, func(opened vfs.File) (err error) { // This ends in an error, at the end of the valid blocks.
+			_ = s.readFile(s.getPath(id), func(opened vfs.File) (err error) { // This ends in an error, at the end of the valid blocks.
 				last, _, err = findBlock(opened, id, file.sizeBytes, math.MaxUint64)
 				return err
 			})
@@ -72,8 +77,8 @@ func (s *Store) recoverLog(ids []fileID) *shardLog {
 	return l
 }
 
-func (s *Store) readFile(file logFile, read func(vfs.File) error) error {
-	opened, err := s.options.FileSystem.Open(s.getPath(file.fileID))
+func (s *Store) readFile(path string, read func(vfs.File) error) error {
+	opened, err := s.options.FileSystem.Open(path)
 	if err != nil {
 		return err
 	}
@@ -89,14 +94,23 @@ func (l *shardLog) setFiles(files []logFile, history uint64, last storage.LogPos
 	l.store.sizeBytes.Add(extent.SizeBytes - l.extent.SizeBytes)
 	l.store.logCount.Add(int64(min(len(files), 1) - min(len(l.files), 1)))
 	l.files, l.extent = files, extent
+	l.setPoolUser(slices.ContainsFunc(files, func(file logFile) bool { return file.firstSegment != 0 }))
 }
 
-func (l *shardLog) GetExtent() storage.RetainedExtent { return l.extent }
+// GetExtent divides the size of the segments equally among their users.
+func (l *shardLog) GetExtent() storage.RetainedExtent {
+	extent := l.extent
+	if pool := &l.store.segments; l.isPoolUser && len(l.files) > 0 {
+		extent.SizeBytes += pool.sizeBytes.Load() / pool.userCount.Load()
+	}
+	return extent
+}
 
 func (l *shardLog) FindBaseIndex(maxBytes int64) uint64 {
 	excessBytes := l.extent.SizeBytes - min(maxBytes, l.store.getMaxLogBytes())
-	for _, file := range l.files {
-		if excessBytes <= 0 {
+	expiredCount := l.countExpiredFiles()
+	for index, file := range l.files {
+		if excessBytes <= 0 && index >= expiredCount {
 			return file.baseIndex
 		}
 		excessBytes -= file.sizeBytes
@@ -105,7 +119,8 @@ func (l *shardLog) FindBaseIndex(maxBytes int64) uint64 {
 }
 
 func (l *shardLog) ComputeShare(totalBytes int64) int64 {
-	return storage.ComputeRetainedShare(l.extent.SizeBytes, l.store.logCount.Load(), l.store.sizeBytes.Load(), totalBytes)
+	l.store.segments.totalBytes.Store(totalBytes)
+	return storage.ComputeRetainedShare(l.extent.SizeBytes, l.store.countShares(), l.store.sizeBytes.Load(), totalBytes)
 }
 
 // findFile returns the index in l.files of the file with the entry after baseIndex, or -1.
@@ -152,14 +167,18 @@ func (l *shardLog) Append(history uint64, entries storage.LogRange, done func(er
 		l.dropFiles(len(l.files))
 	}
 	keptCount, target := len(l.files), logFile{fileID: fileID{shard: l.shard, series: rand.Uint64(), baseIndex: entries.Base.Index}}
+	var newest logFile
 	if keptCount > 0 {
-		newest := l.files[keptCount-1]
-		if target.series = newest.series; l.isAppendable && newest.sizeBytes < min(max(l.extent.SizeBytes/filesPerLog, minFileBytes), maxFileBytes) {
-			keptCount, target = keptCount-1, newest
-		}
+		newest = l.files[keptCount-1]
+		target.series = newest.series
 	}
+	locations, firstSegment := l.planReferences(entries, newest.firstSegment)
+	if target.firstSegment = firstSegment; keptCount > 0 && l.isAppendable && newest.firstSegment == firstSegment && !l.isFull(newest) {
+		keptCount, target = keptCount-1, newest
+	}
+	l.setPoolUser(l.isPoolUser || firstSegment != 0)
 	l.startWrite(func() {
-		err := l.store.appendBlocks(&target, history, entries)
+		err := l.store.appendBlocks(&target, history, entries, locations)
 		l.post(func() {
 			l.isAppendable = true
 			l.setFiles(append(l.files[:keptCount], target), history, entries.GetPosition(entries.GetLastIndex()))
@@ -171,8 +190,12 @@ func (l *shardLog) Append(history uint64, entries storage.LogRange, done func(er
 	})
 }
 
+func (l *shardLog) isFull(file logFile) bool {
+	return file.sizeBytes >= min(max(l.extent.SizeBytes/filesPerLog, minFileBytes), maxFileBytes) || file.firstSegment != 0 && file.entryBytes >= maxFileBytes
+}
+
 // appendBlocks durably adds entries to target, which it creates if that is empty.
-func (s *Store) appendBlocks(target *logFile, history uint64, entries storage.LogRange) (err error) {
+func (s *Store) appendBlocks(target *logFile, history uint64, entries storage.LogRange, locations []wal.Location) (err error) {
 	encoder := <-s.encoders
 	defer func() { s.encoders <- encoder }()
 	if s.maxSizeBytes.Load() <= 0 {
@@ -189,9 +212,13 @@ func (s *Store) appendBlocks(target *logFile, history uint64, entries storage.Lo
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
+	for index := range entries.Entries {
+		target.entryBytes += int64(len(entries.Entries[index].Data))
+	}
+	references := s.segments.makeReferences(entries, locations)
 	for len(entries.Entries) > 0 {
 		var block []byte
-		block, entries = encoder.encodeBlock(target.fileID, history, entries, s.options.Scheduler)
+		block, entries = encoder.encodeBlock(target.fileID, history, entries, references, s.options.Scheduler)
 		if _, err := file.WriteAt(block, target.sizeBytes); err != nil {
 			return err
 		}
@@ -227,21 +254,34 @@ func (l *shardLog) Read(baseIndex uint64, done func(storage.LogRange, error)) {
 func (s *Store) readBlock(file logFile, baseIndex uint64) (entries storage.LogRange, _ error) {
 	s.readSlots <- struct{}{}
 	defer func() { <-s.readSlots }()
-	err := s.readFile(file, func(opened vfs.File) error {
+	var references []reference
+	err := s.readFile(s.getPath(file.fileID), func(opened vfs.File) error {
 		header, offset, err := findBlock(opened, file.fileID, file.sizeBytes, baseIndex)
 		frame := make([]byte, header.FrameBytes)
-		for rest := frame; err == nil && len(rest) > 0; {
-			piece := rest[:min(len(rest), s.options.Scheduler.GetPieceBytes(diskshare.Copy))]
-			err = s.options.Scheduler.RunPiece(s.closed, diskshare.Copy, func() (int, error) { return opened.ReadAt(piece, offset) })
-			rest, offset = rest[len(piece):], offset+int64(len(piece))
+		if err == nil {
+			err = s.readPieces(opened, frame, offset)
 		}
 		if err == nil {
-			entries, err = decodeFrame(file.fileID, header, frame)
+			entries, references, err = decodeFrame(file.fileID, header, frame)
 		}
 		return err
 	})
+	if err == nil {
+		entries = entries.SelectAfter(baseIndex)
+		err = s.resolveReferences(file.shard, entries, references)
+	}
 	if err != nil {
 		return storage.LogRange{}, err
 	}
-	return entries.SelectAfter(baseIndex), nil
+	return entries, nil
+}
+
+// readPieces fills data from offset on, in the turns of a replica copy.
+func (s *Store) readPieces(file vfs.File, data []byte, offset int64) (err error) {
+	for err == nil && len(data) > 0 {
+		piece := data[:min(len(data), s.options.Scheduler.GetPieceBytes(diskshare.Copy))]
+		err = s.options.Scheduler.RunPiece(s.closed, diskshare.Copy, func() (int, error) { return file.ReadAt(piece, offset) })
+		data, offset = data[len(piece):], offset+int64(len(piece))
+	}
+	return err
 }

@@ -1,4 +1,5 @@
 // Package retainedlog stores each shard's storage.RetainedLog in append-only files of checksummed, compressed blocks.
+// A block has a copy of an entry, or a reference to it in a segment of the Raft log, which the store then keeps.
 //
 // A shard's list of files belongs to its event loop. Goroutines do the I/O: a shard's appends and deletions in order, and reads at any time.
 package retainedlog
@@ -51,8 +52,10 @@ type Store struct {
 	encoders   chan *blockEncoder
 	readSlots  chan struct{}
 	logs       sync.Map // by model.ShardID, the files that Open has found
+	segments   segmentPool
+	ranges     rangeCache
 
-	// sizeBytes and logCount are sums over the logs that have entries.
+	// sizeBytes and logCount are sums over the logs that have entries. sizeBytes includes segments.
 	sizeBytes, logCount atomic.Int64
 	// maxSizeBytes is what the volume can spare.
 	maxSizeBytes atomic.Int64
@@ -64,6 +67,7 @@ func Open(options Options) (*Store, error) {
 		options: options, closed: make(chan struct{}),
 		encoders: make(chan *blockEncoder, maxOperationCount), readSlots: make(chan struct{}, maxOperationCount),
 	}
+	s.segments.store, s.segments.sizes = s, map[uint64]int64{}
 	// Like a checkpoint, an append lets the Raft log release its segments.
 	s.fileSystem = options.Scheduler.WrapFileSystem(options.FileSystem, map[vfs.DiskWriteCategory]diskshare.Class{writeCategory: diskshare.Checkpoint}, s.closed)
 	for range maxOperationCount {
@@ -76,6 +80,8 @@ func Open(options Options) (*Store, error) {
 	s.goroutines.Go(func() {
 		for diskio.Sleep(s.closed, spaceInterval) {
 			s.measureSpace()
+			s.segments.expireSegments()
+			s.ranges.clearIfIdle()
 		}
 	})
 	return s, nil
@@ -94,13 +100,15 @@ func (s *Store) findLogs() error {
 		return err
 	}
 	ids := map[model.ShardID][]fileID{}
+	var maxSegment uint64
 	for _, name := range names {
 		if id, isValid := parseFileName(name); isValid {
-			ids[id.shard] = append(ids[id.shard], id)
-		} else {
+			ids[id.shard], maxSegment = append(ids[id.shard], id), max(maxSegment, id.firstSegment)
+		} else if !s.segments.recoverSegment(name) {
 			s.removeFile(filepath.Join(s.options.Directory, name))
 		}
 	}
+	s.segments.finishRecovery(maxSegment)
 	const maxScanCount = 16
 	var scans errgroup.Group
 	scans.SetLimit(maxScanCount)
@@ -125,10 +133,13 @@ func (s *Store) measureSpace() {
 	}
 }
 
+// countShares returns the number of equal shares of the space: one for each log, and one for the segments of each.
+func (s *Store) countShares() int64 { return s.logCount.Load() + s.segments.userCount.Load() }
+
 // getMaxLogBytes divides the space equally once it is used up, so the largest logs shrink first.
 func (s *Store) getMaxLogBytes() int64 {
 	if maxBytes := s.maxSizeBytes.Load(); s.sizeBytes.Load() > maxBytes {
-		return maxBytes / max(s.logCount.Load(), 1)
+		return maxBytes / max(s.countShares(), 1)
 	}
 	return math.MaxInt64
 }

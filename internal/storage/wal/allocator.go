@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/edgechase/edgechase/internal/base/wakeup"
 	"github.com/edgechase/edgechase/internal/storage/diskio"
@@ -20,7 +21,8 @@ const (
 	freeSuffix = ".free"
 
 	minSegmentBytes = 128 << 10
-	maxSegmentBytes = 16 << 20
+	// MaxSegmentBytes is the largest preallocated size of a segment.
+	MaxSegmentBytes = 16 << 20
 	// segmentsPerLimit is the least number of segments that fit in Options.MaxBytes.
 	segmentsPerLimit = 32
 	minFreeFiles     = 4
@@ -76,12 +78,13 @@ func (a *allocator) run(next *segment) (err error) {
 	}
 }
 
-// releaseSegments recycles or deletes obsolete segments, oldest first.
+// releaseSegments recycles or deletes obsolete segments, oldest first. It never recycles one that Log.LinkSegment has kept.
 func (a *allocator) releaseSegments() error {
 	for ; a.firstSequence < a.oldestSequence.Load(); a.firstSequence++ {
 		path := formatPath(a.directory, a.firstSequence, segmentSuffix)
-		info, err := os.Stat(path)
-		if err == nil && info.Size() == a.segmentLimit && len(a.freePaths) < a.getMaxFreeFiles() {
+		var status syscall.Stat_t
+		err := syscall.Stat(path, &status)
+		if err == nil && status.Nlink == 1 && status.Size == a.segmentLimit && len(a.freePaths) < a.getMaxFreeFiles() {
 			freePath := formatPath(a.directory, a.firstSequence, freeSuffix)
 			a.freePaths = append(a.freePaths, freePath)
 			err = a.renameDurably(path, freePath)

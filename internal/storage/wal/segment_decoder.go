@@ -18,7 +18,7 @@ const (
 	maxQueuedChunks  = 32
 	chunkDataBytes   = 1 << 20
 	chunkRecordCount = 4096
-	bytesPerDecoder  = 2*maxSegmentBytes + maxQueuedChunks*chunkDataBytes
+	bytesPerDecoder  = 2*MaxSegmentBytes + maxQueuedChunks*chunkDataBytes
 )
 
 // decodedSegment is the output of a segmentDecoder.

@@ -2,7 +2,7 @@
 //
 // Event loops buffer records in their handles. One goroutine writes whatever all loops
 // have submitted as one checksummed batch, with one system call, to a preallocated
-// segment. The files are read only by Open and by the scrub.
+// segment. This package reads the files only in Open and in the scrub. A retained log can keep one, and read its entries by Location.
 package wal
 
 import (
@@ -107,7 +107,7 @@ func openOnDevice(options Options, device *device) (*Log, error) {
 		directory:    options.Directory,
 		device:       device,
 		maxBytes:     options.MaxBytes,
-		segmentLimit: min(max(options.MaxBytes/segmentsPerLimit&^(diskio.BlockBytes-1), minSegmentBytes), maxSegmentBytes),
+		segmentLimit: min(max(options.MaxBytes/segmentsPerLimit&^(diskio.BlockBytes-1), minSegmentBytes), MaxSegmentBytes),
 		wake:         wakeup.NewSignal(),
 		prepared:     make(chan *segment),
 	}
@@ -126,6 +126,7 @@ func openOnDevice(options Options, device *device) (*Log, error) {
 		log.recovered[id] = recoveredShard{state: append([]byte(nil), shard.state...), entries: found.entries[id]}
 		log.losses[id] = shard.loss
 	}
+	log.writer.locations.shards = map[model.ShardID][]Location{}
 	log.writer.publishUsage()
 	device.SetRetrying(true)
 	log.startGoroutine(options, log.runWriter)
@@ -195,7 +196,7 @@ func (l *Log) runWriter() error {
 		for _, waiter := range current.waiters {
 			waiter.completeSync()
 		}
-		if err := l.writer.updateCatalog(current.records); err != nil {
+		if err := errors.Join(l.writer.updateLocations(), l.writer.updateCatalog(current.records)); err != nil {
 			return err
 		}
 		isSummaryScheduled = isSummaryScheduled && !hasSummary

@@ -32,6 +32,7 @@ type writer struct {
 	syncedBytes    atomic.Int64
 	parser         recordParser
 	compressor     compressor
+	locations      locationIndex
 	// summaryBytes is the size of the last summary, and summaryTime is when it was written.
 	summaryBytes int64
 	summaryTime  time.Time
@@ -54,8 +55,12 @@ func (w *writer) canWriteSummary() bool {
 }
 
 // writeBatch makes records durable with one write, preceded by a summary if needsSummary.
-func (w *writer) writeBatch(records []byte, needsSummary bool) error {
-	records = w.compressor.compressRecords(records, w.device.scheduler)
+func (w *writer) writeBatch(records []byte, needsSummary bool) (err error) {
+	if !w.locations.isTracking() {
+		records = w.compressor.compressRecords(records, w.device.scheduler)
+	} else if records, err = w.compressor.compressFrames(records, w.device.scheduler); err != nil {
+		return err
+	}
 	var prologue []byte
 	if w.needsNextSegment(len(records)) {
 		select {
@@ -88,6 +93,21 @@ func (w *writer) writeBatch(records []byte, needsSummary bool) error {
 		w.allocator.wake.Notify()
 	}
 	return nil
+}
+
+// updateLocations accounts for the frames of the last writeBatch.
+func (w *writer) updateLocations() error {
+	frames := w.compressor.frames
+	if len(frames) == 0 {
+		return nil
+	}
+	defer clear(frames) // They would keep the memory of a large batch.
+	w.compressor.frames = frames[:0]
+	minEntryBytes := minLocatedBytes
+	if w.device.scheduler.GetStats().IsBottleneck {
+		minEntryBytes = minLocatedBytesAtBottleneck
+	}
+	return w.locations.addFrames(&w.parser, frames, w.active.sequence, w.active.length-int64(len(w.compressor.output)), minEntryBytes)
 }
 
 // updateCatalog accounts for the records of the last writeBatch.

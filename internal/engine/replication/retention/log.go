@@ -66,6 +66,7 @@ func (l *Log) Attach(memory Memory) { l.memory, l.lostIndex = memory, 0 }
 
 // Detach discards all entries.
 func (l *Log) Detach() {
+	l.AllowReferences(false)
 	if l.memory = nil; !l.isAppending {
 		l.options.Stored.Truncate(math.MaxUint64)
 	}
@@ -78,6 +79,9 @@ func (l *Log) GetSizeBytes() int64 { return l.options.Stored.GetExtent().SizeByt
 func (l *Log) MakeRollingHold(totalBytes int64) Hold {
 	return Hold{MaxBytes: l.options.Stored.ComputeShare(totalBytes)}
 }
+
+// AllowReferences calls storage.RetainedLog.AllowReferences. It is for entries that only a rolling Hold needs.
+func (l *Log) AllowReferences(isAllowed bool) { l.options.Stored.AllowReferences(isAllowed) }
 
 // findExtent reports whether the entries in memory continue the stored ones. Two logs of one history that share
 // a position are equal up to it, so this also rejects the files of an old disk, and those from before a snapshot.

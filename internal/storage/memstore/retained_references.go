@@ -1,0 +1,4 @@
+package memstore
+
+// AllowReferences implements storage.RetainedLog. This log copies all entries.
+func (retainedLog) AllowReferences(bool) {}
