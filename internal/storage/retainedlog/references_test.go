@@ -1,6 +1,7 @@
 package retainedlog
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"os"
@@ -186,4 +187,32 @@ func TestSegmentsStayWithinTheLimit(t *testing.T) {
 			require.NoError(t, l.readEntries(baseIndex))
 		})
 	}
+}
+
+func TestBlockHasReferencesIntoSharedFramesBetweenCopies(t *testing.T) {
+	l := openReferringLog(t)
+	var entries []raftpb.Entry
+	for index := range uint64(40) {
+		entry := makeEntry(index + 1)
+		entry.Data = bytes.Repeat(entry.Data[:[]int{4500, 10, 5000, 4200, 1500}[index%5]], 2)
+		entries = append(entries, entry)
+	}
+	l.syncEntries(testShard, entries...)
+	l.loop.AwaitCallback(func(done func()) {
+		l.Append(testHistory, storage.LogRange{Base: makePosition(0), Entries: entries}, func(err error) { require.NoError(t, err); done() })
+	})
+	_, copiedBytes := l.findFiles("*.log1")
+	require.InDelta(t, 8*1500, copiedBytes, 4000, "only the small entries are copied, compressed")
+	for _, baseIndex := range []uint64{0, 0, 13} { // The later reads use the cache.
+		l.loop.AwaitCallback(func(done func()) {
+			l.Read(baseIndex, func(result storage.LogRange, err error) {
+				require.NoError(t, err)
+				require.Equal(t, entries[baseIndex:], result.Entries)
+				done()
+			})
+		})
+	}
+	l.restart(func() {})
+	_, recovered := l.handle.Recover(testShard)
+	require.Equal(t, entries, recovered)
 }
