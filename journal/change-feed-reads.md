@@ -52,7 +52,7 @@ With 50 KB rows on an emulated disk of 30 MiB/s and 400 MiB of memory, a closed 
 ## What remains
 
 - With small rows the cost is near the 10%, on nodes with about one core each. It was not measured at the full peak.
-- **Large rows miss the 10%, and a saturated disk loses a third of its commits,** because every replica writes each value once more. Retaining the Raft log's own segments, or references to value files, would save that.
+- Large rows miss the 10%. [References](feed-references.md) have since removed their second write.
 - A shard with less than 128 KiB keeps its entries in the Raft log until that is half full, which lengthens a restart.
 - A copy of a replica does not bring its retained log.
 - One stream passes through one event loop, and a feed cannot be divided among consumers except by prefix.
