@@ -161,6 +161,7 @@ Add each new entry under its subject. A test in `internal/harness/manualtest` fa
 - [A change feed, and restore to a point in time](change-feed.md)
 - [Serving the change feed](change-feed-reads.md)
 - [The feed refers to the Raft log instead of copying it](feed-references.md)
+- [What has been shown for a system of record](system-of-record-checks.md)
 - [Archives, and the checks of the feed on real processes](archives.md)
 - [Snapshots whose BeginSnapshot was canceled](abandoned-snapshots.md)
 - [The first burst of large snapshot reads timed out on a busy cluster](first-burst-of-snapshot-reads.md)

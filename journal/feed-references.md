@@ -1,7 +1,7 @@
 # The feed refers to the Raft log instead of copying it
 
 **Problem.** While a feed was enabled, every replica wrote each entry again, to its [retained log](retained-log.md). A stopped consumer thus cost a saturated disk a quarter to a third of its commits,
-and nodes with 100 KB rows 13-24% more CPU time.
+and nodes with 100 KB rows 13-29% more CPU time.
 
 ## Design
 
@@ -26,9 +26,13 @@ Three nodes, 48 shards and `uniform` transfers. The compared clusters ran at the
 | 50 KB rows on disks of 20 MiB/s, commits a second in three runs | 85, 108, 116 | 84, 92, 92 | 83, 109, 110 | 84, 106, 115 |
 | The same, KB written for each commit | 455-475 | 602-611 | 464-503 | 444-450 |
 | 1 KB rows on disks of 6 MiB/s, commits a second in one run | 1,967 | 1,793 | 1,911 | |
-| 100 KB rows at 60 a second on ext4, CPU time for each commit in three runs | 13.8-14.1 ms | +22%, +24%, +23% | +8%, +9%, +7% | **+18%, +17%, +17%** |
+| 100 KB rows at 60 a second on ext4, CPU time for each commit in three runs | 12.4-13.8 ms | +29%, +28%, +25% | +10%, +12%, +9% | **+23%, +21%, +16%** |
 
-The first run of the first row lacked CPU time. Three runs before the 3 s of the table above gave 132-134 without a feed, 101-104 before, and 123-132 with references.
+The first run of the first row lacked CPU time. Three runs in which a brief lag still caused copies gave 132-134 without a feed, 101-104 before, and 123-132 with references.
+
+At 400 shards, with 200-byte rows at 7,000 a second, each cluster had six cores to itself in turn. Those entries are copied. The commit's p50 was 1.9-4.7 ms without a feed, 2.5-7.9 with a stopped consumer, and 2.1-10.2 with a live one,
+in five runs each; the medians are 2.9, 5.3 and 5.0 ms. The CPU time was 403-446 µs for all three, and lowest in the slow runs. So those nodes were probably running at common ticks, which add 4 ms to a commit once the loops are busy,
+and a feed's few percent can start that earlier. This was not isolated.
 
 | Catch-up of all shards, one run each | Copies | References |
 |---|---|---|
@@ -40,7 +44,7 @@ The first run of the first row lacked CPU time. Three runs before the 3 s of the
 - **Small entries were read with their whole frame, once for each shard.** That catch-up had not ended after 90 s, against 23 s with copies. The shards of a consumer advance together, so a cache of
   recent ranges (`rangeCache`) removed most of it. A consumer of one shard still reads a frame for each such entry.
 - **A lagging member stopped the recording of ranges,** and 12% of the entries were copied. It now continues.
-- **A file for each segment** took 5% of the CPU time with 100 KB rows, in syncs. Sizing files by the configured limit instead lost the newest entries when the limit fell. A file now spans an eighth of the kept segments, and at least three.
+- **A file for each segment** took 5% of the CPU time with 100 KB rows, in syncs. Sizing files by the configured limit instead cost a stopped consumer only 7-9%, but lost the newest entries when the limit fell. A file now spans an eighth of the kept segments, and at least three.
 
 ## What remains
 
