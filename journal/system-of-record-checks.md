@@ -7,7 +7,7 @@
 |---|---|---|
 | Idempotent calls, the feed and archives under `chaos --faults all`, with increments, five replicas and TLS | Seed 43: `ledger --idempotent --changes`, six nodes, 12 KB documents, 21 faults; 106,512 changes checked | Yes |
 | A restore to the middle of such a run is exact; a copy from the feed equals the store | The same run: three restores, and 71,134 copied rows. Seed 41 with three replicas and 20 KB rows, before two later changes of the references: 20 faults. | Yes |
-| Scans under the same faults and shape | Seeds 42 and 44, beside `scanbench --mode phantoms`: 79,374 and 38,655 commits kept its invariants. | **Both runs failed otherwise;** see below. [Earlier runs](prefix-locks.md) passed. |
+| Scans under the same faults and shape | Seeds 42 and 44, beside `scanbench --mode phantoms`: 79,374 and 38,655 commits kept its invariants. | **Both runs failed otherwise;** see below. Two runs passed when scans were added. |
 | The role `reader`, `deadlocks top` and `locks top --since` under those faults | Seed 42, 30 rounds: every export succeeded, and every write was refused. `locks top` failed five times, and named the node that was down. | Yes |
 | With `recover` | `TestCallsScansCursorsAndArchivesContinueAfterARecoveryOfFiveReplicas` without a loss, and `TestRecoveryWithALossExpiresEarlierCursors` | Yes; not run for `reader` and the causes of waits |
 | Seeded phantoms, duplicates and bugs of the feed | `TestSeededBugsOfScansAreDetected`, `TestSeededBugsOfIdempotentCallsAreDetected`, both tests of the feed in the simulator, and `TestVerifyFindsSeededBugsOfTheFeedAndTheArchive` | Yes |
