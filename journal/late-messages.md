@@ -41,7 +41,11 @@ which includes the split of the table and a label per transaction. Both make 5 a
 
 ## Limits
 
-A revocation makes older transactions of the same event loop lose a repeated vote. That needs a fault, and is safe. The vote is
-also lost with its epoch. `spec/commit.pml` has a failing variant for each rule.
+At first, a revocation made all older transactions of the same event loop lose a repeated vote, which was thought to need a fault. It does not:
+an operator's cancel and a resume on a healthy node revoke too, and a planned move repeats the request (simulator seed 731000208 at 8ceed5d5, P9).
+Revocations have since become replicated by ID, so a vote is now refused only below the watermark *and* with a restriction of that transaction, unless
+its vote is logged. A claim already inferred a vote from the absence of a restriction. A list of recent revoked tokens would have needed a bound and a new image format.
+
+The vote is lost with its epoch. `spec/commit.pml` has a failing variant for each rule. It has one transaction, so its watermark is exact.
 
 A redirect of a request's only copy proves that no shard has queued it. That relies on the transport delivering a frame at most once.

@@ -54,7 +54,7 @@ func (p *commitParticipant) handleCommitRequest(request *wire.CommitRequest, mes
 		// The reply follows when the command is applied.
 	case p.isOwnerReplaced(txn, request): // The end of the locks may be the successor's, and is then no vote for this owner.
 		p.env.sendCommitReply(id, owner, wire.CommitNotOwner)
-	case len(request.Writes) == 0 && p.txns.wasEndedByCoordinator(id, owner, request.Token, p.state.restrictions.byTxn.Get(id).restoredEpoch):
+	case len(request.Writes) == 0 && p.txns.wasEndedByCoordinator(id, owner, request.Token, &p.state.restrictions):
 		p.votes.repeatVote(id, owner, request.NeedsLoggedVote)
 	case !canCommit(txn, request.Token) && isPrimary:
 		p.primary.repeatCommitReply(id, owner)

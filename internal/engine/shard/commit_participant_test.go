@@ -83,6 +83,28 @@ func TestReadOnlyVoteIsRepeatedWithinItsEpoch(t *testing.T) {
 	}
 }
 
+func TestReadOnlyVoteIsRepeatedAfterTheRevocationOfALaterTransaction(t *testing.T) {
+	for _, hasClaimableRead := range []bool{false, true} {
+		h := newProtocolHarness(t)
+		txn := h.lockRow()
+		request := h.makeCommitRequest(txn, remoteShard, "")
+		request.IsPipelined, request.HasClaimableRead = hasClaimableRead, hasClaimableRead
+		h.deliver(request)
+		h.applyProposals()
+		h.requireSent(txn.makeCommitReply(wire.CommitVotedYes))
+
+		revoked := h.lockRow()
+		h.deliver(&wire.RevocationRequest{Txn: revoked.id})
+		h.applyProposals()
+		h.takeSent()
+		for range 2 {
+			h.requireReplies(request, txn.makeCommitReply(wire.CommitVotedYes))
+			h.requireReplies(h.makeCommitRequest(revoked, remoteShard, ""), revoked.makeCommitReply(wire.CommitLockLost))
+			h.handOver()
+		}
+	}
+}
+
 func TestReadOnlyShardVotesNoAfterAnyLossOfLocks(t *testing.T) {
 	for name, loseLocks := range map[string]func(*protocolHarness, model.TxnID){
 		"leader loss":         func(h *protocolHarness, _ model.TxnID) { h.loseLeader() },

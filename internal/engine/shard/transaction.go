@@ -189,12 +189,16 @@ func (r *txnRegistry) findWait(id model.WaitID) *lockRequest {
 
 // wasEndedByCoordinator reports whether a transaction kept the locks of token until a message of its own coordinator
 // ended it. If that coordinator still waits for a vote, the message was an earlier copy of its commit request.
-func (r *txnRegistry) wasEndedByCoordinator(id model.TxnID, owner model.Owner, token, restoredEpoch uint64) bool {
+func (r *txnRegistry) wasEndedByCoordinator(id model.TxnID, owner model.Owner, token uint64, restrictions *restrictionSet) bool {
 	if txn := r.borrow(id); txn != nil && !txn.State.isEnded() {
 		return false
 	}
-	isFromThisEpoch := max(token>>tokenEpochShift, restoredEpoch) == r.lastToken>>tokenEpochShift && token <= r.lastToken
-	return isFromThisEpoch && !r.watermarks.mayBeRevoked(owner.GetCoordinator(id), token)
+	known, epoch := restrictions.byTxn.Get(id), r.lastToken>>tokenEpochShift
+	isFromThisEpoch := max(token>>tokenEpochShift, known.restoredEpoch) == epoch && token <= r.lastToken
+	// The watermark also covers all older transactions of that coordinator, and a cancel or a resume raises it without a fault (P9).
+	hasKeptVote := owner.Generation == 0 && (known.votedEpoch == epoch || known.votedEpoch == pipelinedVoteEpoch)
+	mayBeRevoked := r.watermarks.mayBeRevoked(owner.GetCoordinator(id), token) && restrictions.mustRefuse(id, true) && !hasKeptVote
+	return isFromThisEpoch && !mayBeRevoked
 }
 
 // create adds an idle transaction with a new token. The result is borrowed.
