@@ -100,6 +100,9 @@ func (s *Store) finishGroup(group []*commit) error {
 		if err := s.values.removeFiles(member.replica.shard, member.valueFiles); err != nil {
 			return err
 		}
+		if member.source != nil {
+			s.damage.recordImport(member.replica.shard)
+		}
 		s.mutex.Lock()
 		s.metadata[member.replica.shard] = member.metadata
 		s.mutex.Unlock()
@@ -259,7 +262,6 @@ func (s *Store) ingestImport(imported *commit) error {
 	}
 	if err == nil {
 		s.values.unconverted.Delete(imported.replica.shard)
-		s.damage.clearDamage(imported.replica.shard)
 		err = s.lostShards.removeShard(imported.replica.shard)
 	}
 	return err

@@ -242,6 +242,40 @@ func TestScansReportDamageInsteadOfEndingEarly(t *testing.T) {
 	}
 }
 
+// A backup, a copy or the scan of a key index can outlast the repair of the rows that it reads.
+func TestReadOfReplacedRowsDoesNotDamageTheRepairedShard(t *testing.T) {
+	t.Parallel()
+	for name, openReader := range map[string]func(storage.Replica) (read func(done func(error))){
+		"export": func(damaged storage.Replica) func(func(error)) {
+			export := damaged.OpenExport()
+			return func(done func(error)) { export.ReadChunk(func(_ []byte, _ bool, err error) { done(err) }) }
+		},
+		"view": func(damaged storage.Replica) func(func(error)) {
+			view, limit := damaged.OpenRowView(), storage.PageLimit{RowCount: filledRowCount, ByteCount: 1 << 30}
+			return func(done func(error)) {
+				view.ReadRanges([]storage.KeyRange{{End: []byte{0xff}}}, limit, func(_ storage.RowPage, err error) { done(err) })
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := createFilledStore(t)
+			damageRow(t, options)
+			store := openScrubbedStore(t, options, vfs.Default)
+			damaged, _ := store.OpenReplica(1)
+			require.Equal(t, storage.DamagePartial, damaged.GetDamage())
+			read := openReader(damaged)
+			store.importIntactRows(t, 1)
+			store.AwaitCallback(func(done func()) {
+				read(func(err error) {
+					require.ErrorIs(t, err, storage.ErrCorrupt)
+					done()
+				})
+			})
+			require.Empty(t, store.listDamagedShards(t))
+		})
+	}
+}
+
 func TestUnusableManifestRemovesNoTable(t *testing.T) {
 	t.Parallel()
 	options := createFilledStore(t)

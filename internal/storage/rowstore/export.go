@@ -36,7 +36,7 @@ func (e *exporter) ReadChunk(done func([]byte, bool, error)) {
 	e.replica.handle.runOffLoop(func() (fatalError error) {
 		var err error
 		data, isLast, err = e.readChunk()
-		readError, fatalError = e.replica.store.classifyReadError(e.replica.shard, err)
+		readError, fatalError = e.source.classifyError(err)
 		return fatalError
 	}, func() { done(data, isLast && readError == nil, readError) })
 }

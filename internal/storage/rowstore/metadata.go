@@ -77,9 +77,9 @@ func (s *Store) readMetadata(database *pebble.DB, shard model.ShardID) (model.Va
 	value, err := readValue(database, makeKey(shard, metadataSpace, []byte{metadataCopySuffix}))
 	switch {
 	case value.Exists:
-		s.damage.raiseDamage(shard, storage.DamagePartial, firstError)
+		s.damage.getSource(shard).raiseDamage(storage.DamagePartial, firstError)
 	case err == nil || isDamageError(err): // Earlier releases wrote no second copy.
-		s.damage.raiseDamage(shard, storage.DamageTotal, firstError)
+		s.damage.getSource(shard).raiseDamage(storage.DamageTotal, firstError)
 		err = nil
 	}
 	return value, err

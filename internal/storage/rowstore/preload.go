@@ -90,7 +90,7 @@ func (r *replica) startScan() {
 	}
 	cache.preload.isScanning = true
 	r.handle.runOffLoop(func() error {
-		_, fatalError := r.store.classifyReadError(r.shard, scan.readRows())
+		_, fatalError := scan.view.source.classifyError(scan.readRows())
 		index.finishScan(segmentIndex, scan.keys, scan.nextKey)
 		return errors.Join(fatalError, scan.view.release())
 	}, func() {

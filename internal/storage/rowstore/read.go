@@ -69,10 +69,10 @@ func (h *handle) runReader() error {
 			return nil
 		case read := <-h.reads.submitted:
 			var err error
-			start := time.Now()
+			source, start := h.store.damage.getSource(read.replica.shard), time.Now()
 			read.value, err = reader.readRow(read.replica, read.key)
 			read.duration = time.Since(start)
-			if read.err, err = h.store.classifyReadError(read.replica.shard, err); err != nil {
+			if read.err, err = source.classifyError(err); err != nil {
 				return err
 			}
 			reader.values.ShrinkBuffers()

@@ -18,6 +18,7 @@ import (
 // the pages of the dirty layers. Each scan has its own clone of the iterator.
 type rowView struct {
 	replica *replica
+	source  readSource
 	// referenceCount counts the owner and the reads in progress. Only the loop uses it.
 	referenceCount int
 	valueFiles     []valuefile.Info // pinned
@@ -57,7 +58,7 @@ type sortedRun struct {
 }
 
 func (r *replica) OpenRowView() storage.RowView {
-	opened := &rowView{replica: r, referenceCount: 1, isUnconverted: r.store.values.isUnconverted(r.shard)}
+	opened := &rowView{replica: r, source: r.store.damage.getSource(r.shard), referenceCount: 1, isUnconverted: r.store.values.isUnconverted(r.shard)}
 	for _, dirty := range r.layers {
 		opened.layers = append(opened.layers, viewLayer{dirty.rows.sharePages(), dirty.sortedRows})
 	}
@@ -83,7 +84,7 @@ func (v *rowView) ReadRanges(ranges []storage.KeyRange, limit storage.PageLimit,
 func (v *rowView) runRead(read func() (storage.RowPage, error), done func(storage.RowPage, error)) {
 	var page storage.RowPage
 	v.referenceCount++
-	v.replica.runScan(func() (err error) {
+	v.replica.runScan(v.source, func() (err error) {
 		page, err = read()
 		return err
 	}, func(err error) {

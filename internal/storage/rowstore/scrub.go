@@ -112,7 +112,7 @@ func (s *Store) saveScrubPosition(lastName string, damagedNames []string) {
 }
 
 func (s *Store) scrubValueFile(ctx context.Context, scrubber *diskio.Scrubber, info valuefile.Info) (isDamaged bool) {
-	path := s.directory.getPath(info.GetName())
+	source, path := s.damage.getSource(info.Shard), s.directory.getPath(info.GetName())
 	file, damage := s.scrubFileSystem.Open(path)
 	if damage == nil {
 		damage = errors.Join(valuefile.VerifyFile(scrubber.NewReader(ctx, file), info), file.Close())
@@ -121,7 +121,7 @@ func (s *Store) scrubValueFile(ctx context.Context, scrubber *diskio.Scrubber, i
 	isDamaged = ctx.Err() == nil && isDamageError(damage) &&
 		slices.ContainsFunc(s.values.listFiles(info.Shard), func(live valuefile.Info) bool { return live.Number == info.Number })
 	if isDamaged {
-		s.damage.raiseDamage(info.Shard, storage.DamagePartial, fmt.Errorf("%s: %w", path, damage))
+		source.raiseDamage(storage.DamagePartial, fmt.Errorf("%s: %w", path, damage))
 	}
 	return isDamaged
 }

@@ -133,7 +133,7 @@ func openOnFileSystem(options Options, fileSystem vfs.FS) (*Store, error) {
 		scanSlots:              make(chan struct{}, maxParallelScans),
 		closed:                 ctx.Done(),
 		cancel:                 cancel,
-		damage:                 damageRegistry{logger: options.Logger, shards: map[model.ShardID]storage.Damage{}},
+		damage:                 damageRegistry{logger: options.Logger, shards: map[model.ShardID]shardDamage{}},
 		metadata:               map[model.ShardID][]byte{},
 		shardValues:            map[model.ShardID]*shardValues{},
 		values: valueRegistry{
@@ -235,7 +235,7 @@ func (h *handle) OpenReplica(shard model.ShardID) (storage.Replica, []byte) {
 	metadata, isStored := h.store.metadata[shard]
 	h.store.mutex.Unlock()
 	if !isStored && h.store.lostShards.addShard(shard) {
-		h.store.damage.raiseDamage(shard, storage.DamageTotal, errors.New("the node's row store was lost"))
+		h.store.damage.getSource(shard).raiseDamage(storage.DamageTotal, errors.New("the node's row store was lost"))
 	}
 	return opened, bytes.Clone(metadata)
 }

@@ -76,7 +76,7 @@ func (s *unorderedScan) ReadPage(limit storage.PageLimit, done func(storage.RowP
 	var page storage.RowPage
 	var readError error
 	replica.handle.runOffLoop(func() (fatalError error) {
-		readError, fatalError = replica.store.classifyReadError(replica.shard, s.fillPage(&page, limit))
+		readError, fatalError = s.view.source.classifyError(s.fillPage(&page, limit))
 		return fatalError
 	}, func() { done(page, readError) })
 }

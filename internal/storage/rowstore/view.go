@@ -20,6 +20,7 @@ const maxParallelScans = 2
 // with an iterator, which takes no I/O. The dirty layers are added to it off the loop.
 type view struct {
 	replica       *replica
+	source        readSource
 	bounds        pebble.IterOptions
 	valueFiles    []valuefile.Info // pinned
 	isUnconverted bool
@@ -36,6 +37,7 @@ type view struct {
 func (r *replica) openView(start, end []byte) *view {
 	opened := &view{
 		replica:       r,
+		source:        r.store.damage.getSource(r.shard),
 		isUnconverted: r.store.values.isUnconverted(r.shard),
 		bounds:        pebble.IterOptions{LowerBound: start, UpperBound: end},
 		overlay:       r.store.database.NewIndexedBatch(),
@@ -131,12 +133,12 @@ func (s escapingSink) Set(key, value []byte, options *pebble.WriteOptions) error
 }
 
 // runScan runs scan off the loop, and passes done any damage that it meets.
-func (r *replica) runScan(scan func() error, done func(error)) {
+func (r *replica) runScan(source readSource, scan func() error, done func(error)) {
 	var readError error
 	r.handle.runOffLoop(func() (fatalError error) {
 		r.store.scanSlots <- struct{}{}
 		defer func() { <-r.store.scanSlots }()
-		readError, fatalError = r.store.classifyReadError(r.shard, scan())
+		readError, fatalError = source.classifyError(scan())
 		return fatalError
 	}, func() { done(readError) })
 }
@@ -147,7 +149,7 @@ func (r *replica) ScanRecords(start, end []byte, limit int, descending bool, don
 	}
 	scanned := r.openView(makeKey(r.shard, chunk.RecordSpace, start), makeKey(r.shard, chunk.RecordSpace, end))
 	var records []storage.Record
-	r.runScan(func() error {
+	r.runScan(scanned.source, func() error {
 		_, err := scanned.readPairs(descending, func(cursor *rowCursor) (bool, error) {
 			value, err := cursor.readValue()
 			records = append(records, storage.Record{Key: bytes.Clone(cursor.getKey()[keyPrefixBytes:]), Value: bytes.Clone(value)})

@@ -62,7 +62,7 @@ func (w *warmUp) runStep() {
 	r, generation := w.replica, w.replica.generation
 	var rows model.RowList
 	var hasMore bool
-	r.runScan(func() (err error) {
+	r.runScan(w.source, func() (err error) {
 		rows, hasMore, err = w.readLiveRows()
 		return err
 	}, func(err error) {
