@@ -142,9 +142,11 @@ func (k *victimKeeper) reportWhenDurable(victim *transaction, decidedAt model.Ti
 
 // adoptUnreportedVictim handles a victim that was handed over before its abort record was durable. The
 // previous leader reports the deadlock once it is. If that leader or its disk has failed, the locks count as lost.
+// An ended victim needs the reply too, because a lookup or a cancel ends it without its coordinator.
 func (k *victimKeeper) adoptUnreportedVictim(victim *transaction) {
+	victim.Share()
 	k.env.context.Schedule(k.env.cluster.Timers.DiskStall, func() {
-		if k.env.isCurrent && !victim.State.isEnded() {
+		if k.env.isCurrent && victim.State.phase == phaseCertifying {
 			k.replier.failRequest(victim, model.OutcomeLockLost)
 		}
 	})

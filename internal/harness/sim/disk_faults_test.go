@@ -52,22 +52,38 @@ func TestCycleOnFailingDiskEndsAfterHandover(t *testing.T) {
 	}
 }
 
+// handOverUnreportedVictim stalls the disk of the resolver at its abort record, until node 3 leads instead.
+func (s *script) handOverUnreportedVictim() (victim *attempt, heal func()) {
+	holder, replies := s.beginHolding(0, exclusive, "{1}held"), s.withholdMessages(1, 2, "pinReply")
+	victim, survivor := s.closePair("{1}c")
+	replies.waitForMessages(1)
+	s.runFor(settleTime)
+	heal = s.startFault((*faultInjector).stallDisk, 2)
+	replies.deliverMessages()
+	s.requireOutcome(model.OutcomeCommitted, survivor)
+	s.waitUntil("a handover", func() bool { return s.leadsResolver(3) })
+	holder.commitAfter(0)
+	s.requireOutcome(model.OutcomeCommitted, holder)
+	s.requireWaiting(victim)
+	return victim, heal
+}
+
+// The lookup ends the victim on its new leader, which must still answer the call that the stalled one cannot.
+func TestUnreportedVictimGetsAReplyAfterALookup(t *testing.T) {
+	runScript(t, func(s *script) {
+		victim, heal := s.handOverUnreportedVictim()
+		victim.lookUpAsOperator(s.getNode(1).loops[0], victim.Txn)
+		s.runFor(s.plan.timers.DiskStall)
+		s.requireOutcome(model.OutcomeLockLost, victim)
+		heal()
+	})
+}
+
 func TestHandoverDoesNotWaitForStalledAbortRecord(t *testing.T) {
 	for _, expected := range []model.Outcome{model.OutcomeDeadlock, model.OutcomeLockLost} {
 		t.Run(expected.String(), func(t *testing.T) {
 			runScript(t, func(s *script) {
-				holder, replies := s.beginHolding(0, exclusive, "{1}held"), s.withholdMessages(1, 2, "pinReply")
-				victim, survivor := s.closePair("{1}c")
-				replies.waitForMessages(1)
-				s.runFor(settleTime)
-				heal := s.startFault((*faultInjector).stallDisk, 2)
-				replies.deliverMessages()
-				s.requireOutcome(model.OutcomeCommitted, survivor)
-				s.waitUntil("a handover", func() bool { return s.leadsResolver(3) })
-				holder.commitAfter(0)
-				s.requireOutcome(model.OutcomeCommitted, holder)
-				s.requireWaiting(victim)
-
+				victim, heal := s.handOverUnreportedVictim()
 				if expected == model.OutcomeLockLost {
 					s.runFor(s.plan.timers.DiskStall + settleTime)
 				}
