@@ -41,6 +41,8 @@ type deferredRequest struct {
 	keys    [][]byte
 	mode    model.Mode
 	changes []model.BoundedDelta
+	// previousTxns have made the same call. Their client has abandoned them, although their coordinators may not know that yet.
+	previousTxns []model.TxnID
 	// expiry is when the request stops waiting for the release of an ended blocker. expiryTimer causes a flush then.
 	expiry      time.Duration
 	expiryTimer *timers.Timer
@@ -59,6 +61,7 @@ func (c *noWaitChecker) addRequest(txn *transaction, request *wire.LockRequest) 
 		c.requests = slices.DeleteFunc(c.requests, func(other *deferredRequest) bool { return other == previous })
 	}
 	deferred := &deferredRequest{txn: txn, number: request.Wait.Request, mode: request.Mode, changes: slices.Clone(request.Changes)}
+	deferred.previousTxns = slices.Clone(request.PreviousTxns)
 	deferred.expiry = c.env.context.Now() + model.LimitGracePeriod
 	deferred.expiryTimer = c.env.context.Schedule(model.LimitGracePeriod, c.env.markDirty)
 	for _, key := range request.Keys {
@@ -117,7 +120,7 @@ func (c *noWaitChecker) findBlocker(request *deferredRequest, isEligible func(*t
 }
 
 func (c *noWaitChecker) queryNextBlocker(request *deferredRequest) {
-	request.blocker = c.findBlocker(request, mayBeOpen)
+	request.blocker = c.findBlocker(request, func(txn *transaction) bool { return mayBeOpen(txn) && !slices.Contains(request.previousTxns, txn.ID) })
 	if request.blocker == nil {
 		return
 	}

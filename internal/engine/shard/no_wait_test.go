@@ -3,6 +3,8 @@ package shard
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
@@ -36,4 +38,16 @@ func TestNoWaitRequestDoesNotFailWhileRepliesAreRedirected(t *testing.T) {
 	h.replica.BeginHandover(peerNode, false)
 	h.advanceTime(blockerQueryTimeout)
 	h.requireSent()
+}
+
+// The client's cancel of the earlier copy can wait in a busy coordinator's queue of calls, which a query overtakes.
+func TestMovedNoWaitRequestDoesNotConflictWithItsEarlierCopy(t *testing.T) {
+	h := newProtocolHarness(t)
+	earlier, request := h.lockRow(), h.makeFirstRequest()
+	request.NoWait, request.PreviousTxns = true, []model.TxnID{earlier.id}
+	h.requireReplies(request)
+	h.deliver(&wire.AbandonNotice{Txn: earlier.id})
+	h.applyProposals()
+	require.Len(t, h.takeSent(), 1)
+	h.requireHolder(&grantedTxn{id: request.Wait.Txn})
 }
