@@ -207,8 +207,8 @@ func (p *commitParticipant) handleRelease(release *wire.Release) {
 	case txn == nil && p.state.restrictions.isReplaced(release.Txn, release.Owner): // Its successor may still reclaim.
 	case txn == nil:
 		p.primary.reclaims.closeTxn(release.Txn)
-		// Until its claim is applied, an earlier owner can still be granted a lock, which that claim then takes over.
-		if release.Owner.Generation > 0 && p.releaser.restrictor.proposedOwners.Get(release.Txn) == release.Owner {
+		// Until this owner is replicated, an earlier one can still be granted a lock, which it will not release.
+		if release.Owner.Generation > p.state.restrictions.byTxn.Get(release.Txn).owner.Generation {
 			p.releaseForLaterOwner(*release)
 		}
 	case txn.State.owner.Generation < release.Owner.Generation:

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -18,4 +19,26 @@ func TestReleaseBeforeTheLateRequestOfAReplacedOwnerEndsItsLock(t *testing.T) {
 	h.applyProposals()
 	h.takeSent()
 	h.requireFreeRow("")
+}
+
+// A replaced owner releases nothing, so the release of a successor that has sent no claim must exclude it.
+func TestReleaseOfAnOwnerWithoutAClaimEndsTheLockOfAnEarlierResume(t *testing.T) {
+	for _, isReleaseFirst := range []bool{false, true} {
+		h := newProtocolHarness(t)
+		request := h.makeFirstRequest()
+		release := h.makeResumedRelease(&grantedTxn{id: request.Wait.Txn})
+		release.Serial, release.Owner.Generation = 0, resumedOwner.Generation+1
+		messages := []wire.Message{
+			&wire.Claim{Txn: request.Wait.Txn, Owner: resumedOwner, Epoch: request.Epoch, KeepsWait: true, IsResume: true, Primary: absentPrimary}, release,
+		}
+		if isReleaseFirst {
+			slices.Reverse(messages)
+		}
+		for _, message := range append(messages, request) {
+			h.deliver(message)
+		}
+		h.applyProposals()
+		h.takeSent()
+		h.requireFreeRow("")
+	}
 }
