@@ -138,7 +138,7 @@ func (f *faultInjector) detachDisks(target *node) ([]*node, func()) {
 		return nil, nil
 	}
 	affected := slices.Clone(f.nodes)
-	if len(f.nodes) >= 3 && f.random.drawBool(50) {
+	if len(f.nodes) >= 3 && f.random.drawBool(50) && !f.isOneOfTwoVoters(target) {
 		affected = deleteElement(affected, target)
 	}
 	var detached []*memstore.Disk
@@ -164,6 +164,18 @@ func (f *faultInjector) detachDisks(target *node) ([]*node, func()) {
 		}
 		f.areDisksDetached = false
 	}
+}
+
+// isOneOfTwoVoters reports whether n may be in every quorum of a shard, as after a demotion. The others can then recover from it alone.
+func (f *faultInjector) isOneOfTwoVoters(n *node) bool {
+	for l := range f.listLoops {
+		for _, status := range l.engine.Replication().GetReplicaStatuses() {
+			if len(status.Voters) <= 2 && slices.Contains(status.Voters, n.id) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isRepaired reports whether damaged has a recovered replica of each shard of which any node thinks it a member.

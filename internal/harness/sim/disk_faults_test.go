@@ -52,6 +52,23 @@ func TestCycleOnFailingDiskEndsAfterHandover(t *testing.T) {
 	}
 }
 
+// After a demotion, one intact disk of three has every commit, and the shard would rightly serve again.
+func TestDetachedDisksIncludeBothRemainingVoters(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := &script{t: t, world: newWorld(makeLocalNetworkPlan(3, 3), newRandomSource(seed), Options{})}
+		s.startCluster()
+		heal := s.startFault(isolateNode, 1)
+		s.runFor(s.plan.timers.Demotion + 2*time.Second)
+		attachDisks := s.startFault((*faultInjector).detachDisks, 2)
+		heal()
+		s.runFor(2 * time.Second)
+		attachDisks()
+		s.checkFinalState()
+		require.Empty(t, s.violations)
+	}
+}
+
 // handOverUnreportedVictim stalls the disk of the resolver at its abort record, until node 3 leads instead.
 func (s *script) handOverUnreportedVictim() (victim *attempt, heal func()) {
 	holder, replies := s.beginHolding(0, exclusive, "{1}held"), s.withholdMessages(1, 2, "pinReply")
