@@ -17,8 +17,11 @@ In another, with 360 leaders for 100 s, a loop was late by over 400 ms seven tim
 | Extend the timeout after any late tick | Not built. A second failure after a pause, and any busy test machine, would fail over late. |
 | **Heartbeats and their responses announce a longer silence** | Chosen. No lease depends on it, so it applies from the next heartbeat. |
 
-A node announces 1 s while its steal time is over 25% or it is slow for its CPU or round trip, and a leader also its lease extension, for which a successor would wait anyway.
+A node announces 1 s while its steal time is over 25% or it is slow for its CPU or round trip, and a leader with late heartbeats also its lease extension.
 The price is a failover of 1.7 s instead of 0.7 s if such a machine loses power. The crash of a process is as fast as before.
+
+**Wrong guess: a successor would wait for any lease extension anyway.** That wait overlaps its election and first commit, whereas a longer timeout precedes them.
+Under even overload, long pins alone extended a lease by 1 s. After that leader's crash, its shard opened in 2.07 s instead of 1.38 s (`TestEvenOverloadLeavesNoMemberBehind`, P3).
 
 A stall that comes before any steal time still causes a failover. With stalls of up to 1.2 s, which can begin at once, 4 of 5 simulated runs had one.
 

@@ -39,6 +39,8 @@ type leaseExtender struct {
 	lastBaseExpiry, lastRenewalAge time.Duration
 	// heartbeatDelay is the round trip to a quorum, in whole heartbeat periods.
 	heartbeatDelay time.Duration
+	// hasLateHeartbeats means that heartbeatDelay has been positive since the extension was last 0.
+	hasLateHeartbeats bool
 }
 
 // isQuorumSlow reports whether heartbeats take two of their periods, which is far beyond the round trip that the timers are set for.
@@ -119,6 +121,17 @@ func (e *leaseExtender) checkLease() {
 	if needed < e.proposed && !e.isProposing() && now >= e.neededUntil && e.pinnedUntil <= addLeaseExtension(baseExpiry, needed) {
 		e.proposeExtension(needed)
 	}
+	e.reportExtension()
+}
+
+// reportExtension leaves out an extension that only pins need. The election and the first commit of
+// a successor would follow it instead of overlapping it, and on saturated disks end after config.MaxBreakTime (P3).
+func (e *leaseExtender) reportExtension() {
+	if e.hasLateHeartbeats = e.heartbeatDelay > 0 || e.hasLateHeartbeats && e.proposed > 0; e.hasLateHeartbeats {
+		e.group.ReportLeaseExtension(e.proposed)
+	} else {
+		e.group.ReportLeaseExtension(0)
+	}
 }
 
 func (e *leaseExtender) requireExtension(needed time.Duration) {
@@ -132,7 +145,7 @@ func (e *leaseExtender) requireExtension(needed time.Duration) {
 
 func (e *leaseExtender) proposeExtension(extension time.Duration) {
 	e.proposed = extension
-	e.group.ReportLeaseExtension(extension)
+	e.reportExtension()
 	e.proposer.propose(stored.SetLeaseExtension, model.TxnID{}, &stored.LeaseExtensionBody{Extension: extension})
 }
 

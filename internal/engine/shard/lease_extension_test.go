@@ -21,3 +21,17 @@ func TestGrowingPinsWaitForAtMostTwoLeaseExtensions(t *testing.T) {
 	}
 	require.Equal(t, 2, waitCount)
 }
+
+func TestOnlyLateHeartbeatsExtendTheElectionTimeout(t *testing.T) {
+	h := newProtocolHarness(t)
+	lease := h.replica.table.lease
+	lease.extendForPin(time.Second, func() {})
+	h.applyProposals()
+	require.Positive(t, lease.proposed)
+	require.Zero(t, h.group.leaseExtension)
+
+	for _, lease.heartbeatDelay = range []time.Duration{h.replica.cluster.Timers.Heartbeat, 0} {
+		lease.reportExtension()
+		require.Equal(t, lease.proposed, h.group.leaseExtension)
+	}
+}

@@ -31,7 +31,11 @@ var protocolRowKey = []byte("row")
 type bufferingGroup struct {
 	fakeGroup
 	proposals [][]byte
+	// leaseExtension is the last reported one.
+	leaseExtension time.Duration
 }
+
+func (g *bufferingGroup) ReportLeaseExtension(extension time.Duration) { g.leaseExtension = extension }
 
 func (g *bufferingGroup) Propose(data []byte) { g.proposals = append(g.proposals, data) }
 

@@ -19,7 +19,7 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 	t.detector = newDetector(t, set.scheduler)
 	t.proposer = &proposer{env: env, group: r.group}
 	t.lease = &leaseExtender{env: env, group: r.group, state: &r.state, proposer: t.proposer, proposed: r.state.leaseExtension}
-	r.group.ReportLeaseExtension(t.lease.proposed)
+	t.lease.reportExtension()
 	t.restrictor = &restrictor{set: &r.state.restrictions, proposer: t.proposer}
 	reclaims := &reclaimPeriod{env: env, locks: locks, accounts: content.accounts, held: &txns.held}
 	t.commits = newCommitSequence(&r.state)
