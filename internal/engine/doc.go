@@ -46,7 +46,7 @@
 //   - The highest serial, which counts a coordinator's messages: a lock request adds a transaction only if its serial
 //     is higher. Otherwise the coordinator must repeat it, which it does only for a pending request.
 //   - The highest token that the shard ended without a message from its coordinator: a commit request without writes,
-//     for a removed transaction with a higher token of this epoch, is a repetition and gets the same yes.
+//     for a removed transaction of this epoch with a higher token or without a revocation, is a repetition and gets the same yes.
 //
 // # Failure detection
 //
