@@ -168,7 +168,10 @@ func (f *fetch) handlePage(page *wire.FeedPage) {
 // chooseSize reserves little more of the window than the next page is likely to need, so that many shards can be read at once.
 func (f *fetch) chooseSize(page *wire.FeedPage) {
 	const steadyFactor, backlogFactor = 2, 4
-	switch f.minBytes = max(page.NextBytes, f.stream.pollBytes); {
+	if !page.HasMore || len(page.Changes) > 0 || page.NextBytes > 0 { // A page that has only waited for the disk does not know the next size.
+		f.minBytes = max(page.NextBytes, f.stream.pollBytes)
+	}
+	switch f.minBytes = max(f.minBytes, f.stream.pollBytes); {
 	case page.HasMore:
 		f.maxBytes = max(min(backlogFactor*max(f.maxBytes, f.stream.pollBytes), maxPageBytes), f.minBytes)
 	case steadyFactor*len(page.Changes) > f.stream.pollBytes:

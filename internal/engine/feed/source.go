@@ -94,7 +94,7 @@ type scan struct {
 	// timer continues the request, or else ends the scan.
 	timer     *timers.Timer
 	isWaiting bool
-	// usesDisk is set while diskScans lists this scan, and awaitsBlock while its last request has read nothing for the lack of a block.
+	// usesDisk is set while diskScans lists this scan, and awaitsBlock while it has returned nothing of the block that it needs.
 	usesDisk, awaitsBlock bool
 }
 
@@ -251,6 +251,8 @@ func (c *scan) readSlice() (isAtEnd bool, _ error) {
 		if err := c.reader.ReadEntry(data, &c.page); err != nil {
 			return false, err
 		}
+		// The next request has credit for a first change that exceeds this page. Without the block, it might again end before that change.
+		c.awaitsBlock = c.usesDisk && c.page.NextBytes > 0 && c.page.ChangeCount == 0
 	}
 	return false, nil
 }
