@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"iter"
 	"math"
 	"slices"
@@ -16,8 +17,8 @@ import (
 const (
 	// maxUnresolvedBytes bounds the changes that Client.ReadTransactions keeps in memory. It reads the others again.
 	maxUnresolvedBytes = 256 << 20
-	// timestampSeparator does not occur in the cursor of a ChangeBatch.
-	timestampSeparator = "."
+	// cursorSeparator does not occur in the cursor of a ChangeBatch.
+	cursorSeparator = "."
 )
 
 // CommittedTransaction has all changes of one transaction under the prefix of a feed.
@@ -38,6 +39,8 @@ type TransactionBatch struct {
 
 // ReadTransactions is ReadChanges for whole transactions. A copy that has applied a batch has no part of a transaction,
 // and every write that its transactions have read. Apply an increment by its Delta: its Value can include later increments, or lack earlier ones.
+//
+// It also accepts the cursor of a snapshot. With that of a ChangeBatch, its first transactions lack the changes before that cursor.
 func (c *Client) ReadTransactions(ctx context.Context, options ChangeOptions) iter.Seq2[TransactionBatch, error] {
 	return assembleTransactions(options.Cursor, maxUnresolvedBytes, func(cursor string) iter.Seq2[ChangeBatch, error] {
 		passOptions := options
@@ -46,22 +49,42 @@ func (c *Client) ReadTransactions(ctx context.Context, options ChangeOptions) it
 	})
 }
 
+// formatTransactionCursor puts changesCursor last, because a truncated result must not be valid for Client.ReadChanges.
+func formatTransactionCursor(changesCursor string, yieldedTimestamp int64) string {
+	body := strconv.FormatInt(yieldedTimestamp, 10) + cursorSeparator + changesCursor
+	return fmt.Sprintf("%08x%s%s", crc32.ChecksumIEEE([]byte(body)), cursorSeparator, body)
+}
+
+// parseTransactionCursor is the inverse of formatTransactionCursor. It leaves the check of a cursor without a separator to the node.
+func parseTransactionCursor(cursor string) (changesCursor string, yieldedTimestamp int64, _ error) {
+	_, body, hasSeparator := strings.Cut(cursor, cursorSeparator)
+	if !hasSeparator {
+		return cursor, 0, nil
+	}
+	timestampText, changesCursor, _ := strings.Cut(body, cursorSeparator)
+	yieldedTimestamp, err := strconv.ParseInt(timestampText, 10, 64)
+	if err != nil || cursor != formatTransactionCursor(changesCursor, yieldedTimestamp) {
+		return "", 0, fmt.Errorf("%w: cursor is damaged, or is not that of a batch or a snapshot", ErrInvalidArgument)
+	}
+	return changesCursor, yieldedTimestamp, nil
+}
+
 func assembleTransactions(cursor string, maxBytes int, readChanges func(cursor string) iter.Seq2[ChangeBatch, error]) iter.Seq2[TransactionBatch, error] {
 	return func(yield func(TransactionBatch, error) bool) {
-		restartCursor, suffix, hasSuffix := strings.Cut(cursor, timestampSeparator)
-		yieldedTimestamp, err := strconv.ParseInt(suffix, 10, 64)
-		if hasSuffix && (err != nil || restartCursor == "") {
-			yield(TransactionBatch{}, fmt.Errorf("%w: the cursor is not that of a batch or a snapshot", ErrInvalidArgument))
+		result := TransactionBatch{Cursor: cursor}
+		restartCursor, yieldedTimestamp, err := parseTransactionCursor(cursor)
+		if err != nil {
+			yield(result, err)
 			return
 		}
 		for {
 			assembler := transactionAssembler{restartCursor: restartCursor, yieldedTimestamp: yieldedTimestamp, maxBytes: maxBytes, cutoff: math.MaxInt64}
 			for batch, err := range readChanges(restartCursor) {
 				if err != nil {
-					yield(TransactionBatch{}, err)
+					yield(TransactionBatch{Cursor: result.Cursor}, err)
 					return
 				}
-				if !yield(assembler.addBatch(batch), nil) {
+				if result = assembler.addBatch(batch); !yield(result, nil) {
 					return
 				}
 				if assembler.yieldedTimestamp == assembler.cutoff {
@@ -116,7 +139,7 @@ func (a *transactionAssembler) addBatch(batch ChangeBatch) TransactionBatch {
 	if a.byteCount > a.maxBytes {
 		a.lowerCutoff()
 	}
-	if result.Cursor = a.restartCursor + timestampSeparator + strconv.FormatInt(a.yieldedTimestamp, 10); a.yieldedTimestamp != 0 {
+	if result.Cursor = formatTransactionCursor(a.restartCursor, a.yieldedTimestamp); a.yieldedTimestamp != 0 {
 		result.ResolvedTime = time.Unix(0, a.yieldedTimestamp)
 	}
 	return result

@@ -23,6 +23,9 @@ import (
 // has replaced them. Copy the rows again from a snapshot with SnapshotOptions.WithCursor.
 var ErrCursorExpired = errors.New("CURSOR_EXPIRED")
 
+// missingCursor is that of a snapshot without one. An empty cursor would silently skip the changes since the snapshot.
+const missingCursor = "none"
+
 // ChangeOptions select changes.
 type ChangeOptions struct {
 	// Prefix selects the keys that start with it. With a {tag} at its start, only one shard is read.
@@ -62,7 +65,7 @@ type ChangeBatch struct {
 }
 
 // ReadChanges yields each committed change once, and the changes of each row in order. The first batch has
-// no changes, and another follows at least each second while the cluster is available. An error is the last element.
+// no changes, and another follows at least each second while the cluster is available. An error is the last element, and has the last Cursor.
 //
 // After the first batch it retries every failure of a node or shard, until ctx ends.
 func (c *Client) ReadChanges(ctx context.Context, options ChangeOptions) iter.Seq2[ChangeBatch, error] {
@@ -71,7 +74,7 @@ func (c *Client) ReadChanges(ctx context.Context, options ChangeOptions) iter.Se
 			Prefix: []byte(options.Prefix), Cursor: options.Cursor, IncludeRequestRecords: options.IncludeRequestRecords,
 		}}
 		if err := reader.readStreams(ctx, options.OnRetry); err != nil {
-			yield(ChangeBatch{}, err)
+			yield(ChangeBatch{Cursor: reader.request.Cursor}, err)
 		}
 	}
 }
@@ -87,6 +90,9 @@ type changeReader struct {
 
 // readStreams returns nil once yield has returned false.
 func (r *changeReader) readStreams(ctx context.Context, onRetry func(error)) error {
+	if r.request.Cursor == missingCursor {
+		return fmt.Errorf("%w: the snapshot has no cursor: it lacks SnapshotOptions.WithCursor, or the cluster runs a release without a change feed", ErrInvalidArgument)
+	}
 	startDeadline := time.Now().Add(unaryTotalTimeouts * r.client.options.NodeTimeout)
 	for attempt := 1; ; attempt++ {
 		previousCount := r.responseCount

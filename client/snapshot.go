@@ -88,8 +88,8 @@ func (c *Client) BeginSnapshot(ctx context.Context, options SnapshotOptions) (*S
 }
 
 // Cursor returns the ChangeOptions.Cursor of exactly those changes that the snapshot lacks. It stays valid after Close.
-// It is empty without SnapshotOptions.WithCursor.
-func (s *Snapshot) Cursor() string { return s.shared.response.Cursor }
+// Without SnapshotOptions.WithCursor, Client.ReadChanges refuses the result.
+func (s *Snapshot) Cursor() string { return cmp.Or(s.shared.response.Cursor, missingCursor) }
 
 // MaxCommitTime returns an upper bound for the Change.CommitTime of the snapshot's transactions. Changes after
 // its cursor can have an earlier one. It requires SnapshotOptions.WithCursor.

@@ -52,7 +52,8 @@ func (b *cursorBody) Code(c *codec.Codec) {
 func MakeStartPositions(starts []wire.FeedStart) (positions []wire.FeedPosition) {
 	for _, start := range starts {
 		positions = append(positions, wire.FeedPosition{
-			Index: start.CutIndex + 1, ScanDistance: start.CutIndex + 1 - start.ScanIndex, LossTerm: start.LossTerm, IsBeforeSeal: true,
+			Index: start.CutIndex + 1, ScanDistance: start.CutIndex + 1 - start.ScanIndex, Fingerprint: uint32(start.CutBound),
+			LossTerm: start.LossTerm, IsBeforeSeal: true,
 		})
 	}
 	return positions

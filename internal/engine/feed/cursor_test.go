@@ -13,12 +13,12 @@ import (
 
 var (
 	testScope     = Scope{History: 7, ShardCount: 2, Prefix: "orders/"}
-	testPositions = []wire.FeedPosition{{Index: 300, ScanDistance: 2}, {Index: 9, CommandCount: 3, WriteCount: 4, ScanDistance: 1, LossTerm: 5, IsBeforeSeal: true}}
+	testPositions = []wire.FeedPosition{{Index: 300, ScanDistance: 2, Fingerprint: 6}, {Index: 9, CommandCount: 3, WriteCount: 4, ScanDistance: 1, LossTerm: 5, IsBeforeSeal: true}}
 )
 
 // Consumers store cursors, so their text must not change.
 func TestCursorFormatIsStable(t *testing.T) {
-	const text = "AQcAAAAAAAAAAnPK8f0CrAICAAkBAQMEBQE7j7j_"
+	const text = "AQcAAAAAAAAAAnPK8f0CrAICBgAAAAAJAQAAAAABAwQFAerpUk0"
 	require.Equal(t, text, testScope.FormatCursor(testPositions))
 	parsed, err := testScope.ParseCursor(text)
 	require.NoError(t, err)
@@ -40,9 +40,9 @@ func TestCursorOfAnotherScopeIsRefused(t *testing.T) {
 func TestCursorOf400ShardsIsSmall(t *testing.T) {
 	positions := make([]wire.FeedPosition, 400)
 	for index := range positions {
-		positions[index] = wire.FeedPosition{Index: 200_000_000, ScanDistance: 50}
+		positions[index] = wire.FeedPosition{Index: 200_000_000, ScanDistance: 50, Fingerprint: 1 << 31}
 	}
-	require.Less(t, len(Scope{ShardCount: len(positions)}.FormatCursor(positions)), 3300)
+	require.Less(t, len(Scope{ShardCount: len(positions)}.FormatCursor(positions)), 5400)
 }
 
 // FuzzParseCursor adds a valid checksum, which would otherwise keep all inputs from the decoder.

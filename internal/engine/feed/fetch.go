@@ -153,9 +153,9 @@ func (f *fetch) handlePage(page *wire.FeedPage) {
 	}
 	f.endAttempt()
 	f.askedNodes, f.hasRefusal, f.hasDoubt, f.refusedRoundCount, f.failureTime = f.askedNodes[:0], false, false, 0, 0
-	f.received, f.scannedBound = progress{page.Position, max(f.received.resolved, page.Resolved)}, page.ClockBound
+	f.scannedBound = page.ClockBound
 	f.chooseSize(page)
-	stream.addPage(f, page.Changes)
+	stream.addPage(f, page.Changes, progress{page.Position, max(f.received.resolved, page.Resolved)})
 	if f.backlogNode = 0; page.HasMore {
 		f.backlogNode = answered.node
 		f.startRead()

@@ -22,6 +22,9 @@ import (
 // ErrRestored means that a restore has loaded rows, which are not changes.
 var ErrRestored = errors.New("a restore has loaded rows")
 
+// ErrDiverged means that the start position is that of another log, as after a rollback of all replicas.
+var ErrDiverged = errors.New("the log lacks the entries before the position")
+
 // errPageFull and errRewound end the visit of an entry's commands.
 var errPageFull, errRewound = errors.New("the page is full"), errors.New("the scan starts again")
 
@@ -33,6 +36,8 @@ type Reader struct {
 	prepares    map[model.TxnID]openPrepare
 	// clockBound is the highest bound of the entries before next.
 	clockBound model.Timestamp
+	// fingerprintIndex is that of the entry from which next.Fingerprint was taken.
+	fingerprintIndex uint64
 	// cut is nil once the seal of the cursor's snapshot has been read.
 	cut *snapshotCut
 	// WorkCount counts the entries, commands and writes that have been read.
@@ -77,7 +82,7 @@ func NewReader(selection wire.FeedSelection, start wire.FeedPosition) *Reader {
 
 func (r *Reader) startScan() {
 	r.next = wire.FeedPosition{Index: r.start.Index - r.start.ScanDistance, LossTerm: r.start.LossTerm}
-	r.prepares, r.clockBound = map[model.TxnID]openPrepare{}, 0
+	r.prepares, r.clockBound, r.fingerprintIndex = map[model.TxnID]openPrepare{}, 0, r.next.Index
 }
 
 // GetNextIndex returns the index of the entry that ReadEntry needs.
@@ -89,6 +94,10 @@ func (r *Reader) isBeforeStart() bool {
 		cmp.Or(cmp.Compare(next.Index, start.Index), cmp.Compare(next.CommandCount, start.CommandCount), cmp.Compare(next.WriteCount, start.WriteCount)) < 0
 }
 
+func isInsideEntry(position *wire.FeedPosition) bool {
+	return position.CommandCount > 0 || position.WriteCount > 0
+}
+
 // GetPosition returns the position after the changes so far. They include all up to the resolved timestamp, which is 0 if unknown.
 func (r *Reader) GetPosition() (position wire.FeedPosition, resolved model.Timestamp) {
 	if r.isBeforeStart() {
@@ -98,18 +107,20 @@ func (r *Reader) GetPosition() (position wire.FeedPosition, resolved model.Times
 		position.ScanDistance, position.IsBeforeSeal = position.Index-(r.start.Index-r.start.ScanDistance), !seededbug.IsActive(seededbug.RestartAfterCut)
 		return position, 0
 	}
-	resolved = r.clockBound
+	position.ScanDistance, resolved = position.Index-r.fingerprintIndex, r.clockBound
 	for _, prepare := range r.prepares {
 		position.ScanDistance, resolved = max(position.ScanDistance, position.Index-prepare.index), min(resolved, prepare.floor)
 	}
-	position.ScanDistance = seededbug.SelectValue(seededbug.SingleIndex, position.ScanDistance, 0)
+	position.ScanDistance = seededbug.SelectValue(seededbug.SingleIndex, position.ScanDistance, position.Index-r.fingerprintIndex)
 	return position, seededbug.SelectValue(seededbug.ResolvePastPrepare, resolved, r.clockBound)
 }
 
 // ReadEntry adds the changes of the entry at GetNextIndex to page, until that is full. It does not retain data, which is empty for an entry without commands.
 func (r *Reader) ReadEntry(data []byte, page *Page) error {
 	bound, commandCount := stored.FindClockBound(data), uint32(0)
-	r.WorkCount++
+	if r.WorkCount++; r.next.Index == r.start.Index && isInsideEntry(&r.start) && uint32(bound) != r.start.Fingerprint {
+		return ErrDiverged
+	}
 	err := stored.VisitCommands(data, func(kind stored.Kind, txn model.TxnID, body []byte) (err error) {
 		if commandCount++; commandCount > r.next.CommandCount {
 			if err = r.readCommand(kind, txn, body, bound, page); err == nil {
@@ -118,9 +129,15 @@ func (r *Reader) ReadEntry(data []byte, page *Page) error {
 		}
 		return err
 	})
+	if bound != 0 && isInsideEntry(&r.next) {
+		r.next.Fingerprint, r.fingerprintIndex = uint32(bound), r.next.Index
+	}
 	switch {
 	case err == nil:
 		r.next.Index, r.next.CommandCount, r.clockBound = r.next.Index+1, 0, max(r.clockBound, bound)
+		if r.next.Index == r.start.Index && !isInsideEntry(&r.start) && r.next.Fingerprint != r.start.Fingerprint {
+			return ErrDiverged
+		}
 	case errors.Is(err, errRewound):
 		r.startScan()
 	case !errors.Is(err, errPageFull):

@@ -171,7 +171,7 @@ func newRandomShard(seed uint64) *randomShard {
 	}
 	// This transaction fails its condition, and commits under the same ID after the seal.
 	const resumedTxn = 1 << 30
-	cut.IncludedTxns, s.start.CutIndex = append(cut.IncludedTxns, model.TxnID{Sequence: resumedTxn}), s.getNextIndex()
+	cut.IncludedTxns, s.start.CutIndex, s.start.CutBound = append(cut.IncludedTxns, model.TxnID{Sequence: resumedTxn}), s.getNextIndex(), s.getNextBound()
 	s.addCommand(stored.CutSnapshot, snapshotID, &cut)
 	s.endEntry()
 	s.addCommand(stored.CutSnapshot, otherSnapshotID, &stored.Cut{IncludedTxns: []model.TxnID{{Sequence: s.txnCount + 1}}})
@@ -224,7 +224,7 @@ func TestReaderReturnsEachChangeOnceAcrossRestarts(t *testing.T) {
 			}
 		}
 		require.Empty(t, remaining, "seed %d", seed)
-		require.Equal(t, wire.FeedPosition{Index: shard.getNextIndex()}, position, "seed %d", seed)
+		require.Equal(t, wire.FeedPosition{Index: shard.getNextIndex(), ScanDistance: 1, Fingerprint: uint32(shard.getNextBound() - boundStep)}, position, "seed %d", seed)
 		require.Equal(t, shard.getNextBound()-boundStep, resolved, "seed %d", seed)
 	}
 }
@@ -243,7 +243,7 @@ func TestPromiseAdvancesTheResolvedTimestamp(t *testing.T) {
 		_, err := log.readPage(reader, maxPageBytes, 1)
 		require.NoError(t, err)
 		position, resolved := reader.GetPosition()
-		require.Equal(t, wire.FeedPosition{Index: uint64(index) + 2, ScanDistance: expected.scanDistance}, position)
+		require.Equal(t, wire.FeedPosition{Index: uint64(index) + 2, ScanDistance: expected.scanDistance, Fingerprint: uint32(index+1) * boundStep}, position)
 		require.EqualValues(t, expected.resolved, resolved)
 	}
 }
@@ -260,6 +260,41 @@ func TestReaderRefusesAGap(t *testing.T) {
 		log.endEntry()
 		_, err := log.readPage(NewReader(wire.FeedSelection{}, wire.FeedPosition{Index: 1}), maxPageBytes, 1)
 		require.ErrorContains(t, err, expectedError)
+	}
+}
+
+// Both logs have the same commands, and entries without a clock bound. From divergedIndex on, their bounds differ.
+func TestReaderRefusesExactlyThePositionsAfterADivergence(t *testing.T) {
+	const entryCount, divergedIndex = 12, 7
+	var logs [2]testLog
+	for logIndex := range logs {
+		for log := &logs[logIndex]; log.getNextIndex() <= entryCount; {
+			write := stored.Write{Key: []byte("key"), Value: model.Value{Exists: true}}
+			for txn := range uint64(2) {
+				log.addCommand(stored.Commit, txn, &stored.CommitBody{Writes: []stored.Write{write, write}})
+			}
+			if logIndex == 1 && log.getNextIndex() >= divergedIndex {
+				log.addCommand(stored.AdvanceClock, uint64(log.getNextBound())+1, nil)
+			}
+			log.endEntry()
+			log.entries = append(log.entries, nil)
+		}
+	}
+	const oneChangeBytes = 60
+	for reader := NewReader(wire.FeedSelection{}, wire.FeedPosition{Index: 1}); reader.GetNextIndex() <= entryCount; {
+		changes, err := logs[0].readPage(reader, oneChangeBytes, 1)
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(changes), 1)
+		position, _ := reader.GetPosition()
+		_, err = logs[0].readPage(NewReader(wire.FeedSelection{}, position), maxPageBytes, entryCount)
+		require.NoError(t, err, "%+v", position)
+		changes, err = logs[1].readPage(NewReader(wire.FeedSelection{}, position), maxPageBytes, entryCount)
+		if position.Index >= divergedIndex && (position.Index > divergedIndex || isInsideEntry(&position)) {
+			require.ErrorIs(t, err, ErrDiverged, "%+v", position)
+		} else {
+			require.NoError(t, err, "%+v", position)
+			require.NotEmpty(t, changes)
+		}
 	}
 }
 

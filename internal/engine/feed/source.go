@@ -34,6 +34,7 @@ type Replica interface {
 	NewLogReader(onRead func()) *retention.AppliedReader
 	// GetLossTerm returns the wire.FeedPosition.LossTerm of the applied entries.
 	GetLossTerm() uint64
+	// IsLeader implies a lease, so the log has all committed entries.
 	IsLeader() bool
 }
 
@@ -222,6 +223,8 @@ func (c *scan) readSlice() (isAtEnd bool, _ error) {
 	switch lossTerm, position := c.source.replica.GetLossTerm(), &c.request.Position; {
 	case lossTerm > position.LossTerm && !seededbug.IsActive(seededbug.IgnoreRecovery):
 		return false, errRecovered
+	case lossTerm == position.LossTerm && !c.log.HasAppended(position.Index-1) && c.source.replica.IsLeader():
+		return false, ErrDiverged
 	case lossTerm < position.LossTerm || !c.log.HasApplied(position.Index-1):
 		return false, retention.ErrNotApplied
 	}
@@ -259,7 +262,11 @@ func (c *scan) readSlice() (isAtEnd bool, _ error) {
 
 func (c *scan) waitForEntry(elapsed time.Duration) {
 	maxWait := maxPollWait
-	if _, resolved := c.reader.GetPosition(); resolved > c.request.Resolved {
+	switch _, resolved := c.reader.GetPosition(); {
+	case resolved <= c.request.Resolved:
+	case c.request.Resolved == 0: // The first batch of a stream waits for this page.
+		maxWait = 0
+	default:
 		maxWait = progressInterval
 	}
 	if elapsed >= maxWait {
@@ -300,6 +307,8 @@ func (c *scan) refuseRead(err error) {
 		page.Status = wire.FeedRecovered
 	case errors.Is(err, ErrRestored):
 		page.Status = wire.FeedRestored
+	case errors.Is(err, ErrDiverged):
+		page.Status = wire.FeedDiverged
 	default:
 		page.Status = wire.FeedInvalid
 		c.source.Context.Logger.Warn("a cursor does not fit the log", "position", c.request.Position, "error", err)

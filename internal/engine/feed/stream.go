@@ -64,6 +64,8 @@ type Stream struct {
 	bufferedBytes, reservedBytes int
 	failure                      *Failure
 	reportedResolved             model.Timestamp
+	// The first batch waits for awaitedShardCount more resolved timestamps, so that a consumer that takes no other batch gets one.
+	awaitedShardCount int
 
 	// done is the argument of a pending Take, for which timer fires at deadline.
 	done                   func(Batch, *Failure)
@@ -89,7 +91,7 @@ func (d *Driver) OpenStream(selection wire.FeedSelection, positions []wire.FeedP
 	s := &Stream{
 		driver: d, id: d.context.NextTimestamp(), selection: selection, shards: shards, fetches: make([]fetch, len(shards)),
 		interval:  min(max(time.Duration(math.Sqrt(float64(len(shards)))*float64(baseInterval)), minInterval), maxInterval),
-		pollBytes: min(totalPollBytes/len(shards), maxMainLaneBytes),
+		pollBytes: min(totalPollBytes/len(shards), maxMainLaneBytes), awaitedShardCount: len(shards),
 	}
 	d.streams = append(d.streams, s)
 	for index, shard := range shards {
@@ -133,7 +135,7 @@ func (s *Stream) scheduleBatch(deadline time.Duration) {
 func (s *Stream) expediteBatch() {
 	if s.bufferedBytes >= maxBatchBytes/2 || s.failure != nil {
 		s.scheduleBatch(0)
-	} else {
+	} else if s.awaitedShardCount == 0 {
 		s.scheduleBatch(s.lastTakeTime + s.interval)
 	}
 }
@@ -148,7 +150,7 @@ func (s *Stream) computeResolved() model.Timestamp {
 
 func (s *Stream) finishTake() {
 	done := s.done
-	if s.done, s.lastTakeTime = nil, s.driver.context.Now(); len(s.pages) == 0 && s.failure != nil {
+	if s.done, s.lastTakeTime, s.awaitedShardCount = nil, s.driver.context.Now(), 0; len(s.pages) == 0 && s.failure != nil {
 		done(Batch{}, s.failure)
 		return
 	}
@@ -172,9 +174,12 @@ func (s *Stream) finishTake() {
 	done(batch, nil)
 }
 
-// addPage buffers the changes that precede source.received.
-func (s *Stream) addPage(source *fetch, changes []byte) {
-	switch {
+// addPage buffers the changes that source has read up to end.
+func (s *Stream) addPage(source *fetch, changes []byte, end progress) {
+	if s.awaitedShardCount > 0 && source.received.resolved == 0 && end.resolved != 0 {
+		s.awaitedShardCount--
+	}
+	switch source.received = end; {
 	case len(changes) > 0:
 		source.lastPage = &bufferedPage{source.received, source, bufferpool.Clone(changes)}
 		s.pages, s.bufferedBytes = append(s.pages, source.lastPage), s.bufferedBytes+len(changes)

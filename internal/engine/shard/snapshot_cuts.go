@@ -213,7 +213,7 @@ func (c *snapshotCutter) finishCommand(kind stored.Kind, id wire.SnapshotID) {
 		case stored.EnableFeed:
 			cut.feedStart.ScanIndex = r.appliedIndex
 		case stored.CutSnapshot:
-			cut.isCutApplied, cut.feedStart.CutIndex = true, r.appliedIndex
+			cut.isCutApplied, cut.feedStart.CutIndex, cut.feedStart.CutBound = true, r.appliedIndex, r.entryBound
 		default:
 			cut.feedStart.LossTerm, cut.feedStart.SealBound = r.state.generation.loss, r.entryBound
 			cut.caller.sendReply(wire.CallReply{Hold: cut.hold, FeedStart: cut.feedStart})

@@ -17,19 +17,23 @@ type FeedPosition struct {
 	// The entries before Index, the first CommandCount commands of that entry, and WriteCount writes of the next command have been sent.
 	Index                    uint64
 	CommandCount, WriteCount uint32
-	// ScanDistance entries before Index have the writes of all open prepares, and the cut if IsBeforeSeal.
+	// ScanDistance entries before Index have the writes of all open prepares, the last clock bound, and the cut if IsBeforeSeal.
 	ScanDistance uint64
+	// Fingerprint is the low half of the last clock bound that has been read, counting an entry that has been sent in part.
+	// Unlike an index and a term, it does not recur after a rollback of all replicas.
+	Fingerprint uint32
 	// LossTerm is that of the shard's last recovery with a loss.
 	LossTerm uint64
 	// IsBeforeSeal means that later commits may belong to the snapshot at which the feed has begun.
 	IsBeforeSeal bool
 }
 
-// Code implements codec.Value. Most positions take 5 to 7 bytes.
+// Code implements codec.Value. Most positions take 9 to 11 bytes.
 func (p *FeedPosition) Code(c *codec.Codec) {
 	codec.Int(c, &p.Index)
 	codec.Int(c, &p.ScanDistance)
-	hasDetails := *p != FeedPosition{Index: p.Index, ScanDistance: p.ScanDistance}
+	codec.Fixed32(c, &p.Fingerprint)
+	hasDetails := *p != FeedPosition{Index: p.Index, ScanDistance: p.ScanDistance, Fingerprint: p.Fingerprint}
 	if codec.Bool(c, &hasDetails); hasDetails {
 		codec.Int(c, &p.CommandCount)
 		codec.Int(c, &p.WriteCount)
@@ -90,6 +94,8 @@ const (
 	// FeedRecovered and FeedRestored mean that the rows are no longer the result of the changes.
 	FeedRecovered
 	FeedRestored
+	// FeedDiverged means that the log lacks the entries before the position, or has others in their place.
+	FeedDiverged
 	// FeedInvalid means that the position does not fit the log.
 	FeedInvalid
 )

@@ -271,6 +271,8 @@ type FeedStart struct {
 	LossTerm uint64
 	// SealBound is at least the commit timestamp of each write that the snapshot has on this shard.
 	SealBound model.Timestamp
+	// CutBound is the clock bound of the entry at CutIndex.
+	CutBound model.Timestamp
 }
 
 // Code implements codec.Value.
@@ -279,6 +281,7 @@ func (s *FeedStart) Code(c *codec.Codec) {
 	codec.Int(c, &s.CutIndex)
 	codec.Int(c, &s.LossTerm)
 	codec.Int(c, &s.SealBound)
+	codec.Int(c, &s.CutBound)
 }
 
 // Kind implements Message.

@@ -167,6 +167,8 @@ func convertFeedFailure(failure *feed.Failure) error {
 		return status.Errorf(codes.OutOfRange, "shard %d has been recovered with a loss of data after the cursor", shard)
 	case failure.Status == wire.FeedRestored:
 		return status.Errorf(codes.OutOfRange, "a restore or import has loaded rows into shard %d after the cursor", shard)
+	case failure.Status == wire.FeedDiverged:
+		return status.Errorf(codes.OutOfRange, "shard %d lacks commits that precede the cursor: the nodes have been started from older copies of their disks", shard)
 	case failure.Status == wire.FeedInvalid:
 		return status.Errorf(codes.InvalidArgument, "cursor does not fit the log of shard %d", shard)
 	case failure.IsPartlyRetained:

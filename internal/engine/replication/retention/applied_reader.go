@@ -23,6 +23,12 @@ func (l *Log) NewAppliedReader(getAppliedIndex func() uint64, onRead func()) *Ap
 // HasApplied reports whether the entry at index has been applied.
 func (r *AppliedReader) HasApplied(index uint64) bool { return index <= r.getAppliedIndex() }
 
+// HasAppended reports whether the log has reached index, also with an entry that is not committed.
+func (r *AppliedReader) HasAppended(index uint64) bool {
+	_, memory := r.reader.log.memory.GetEntries()
+	return index <= memory.GetLastIndex()
+}
+
 // IsOnDisk reports whether the entry at index has left the memory. It may also be gone.
 func (r *AppliedReader) IsOnDisk(index uint64) bool {
 	_, memory := r.reader.log.memory.GetEntries()
