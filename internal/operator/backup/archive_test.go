@@ -352,6 +352,8 @@ func TestFollowerRefusesAnArchiveThatItCannotContinue(t *testing.T) {
 	requireRefusal(fakeClusterID, filepath.Base(paths[len(paths)-1])+" is truncated")
 	require.NoError(t, os.Remove(paths[1]))
 	requireRefusal(fakeClusterID, fmt.Sprintf(changelog.FileFormat, 1))
+	require.NoError(t, os.Remove(getRowFilePath(directory, 2)))
+	requireRefusal(fakeClusterID, fmt.Sprintf(rowFileFormat, 2))
 }
 
 func TestFollowerRetriesAndArchivesCommitsFromBeforeAnInterrupt(t *testing.T) {
@@ -360,6 +362,8 @@ func TestFollowerRetriesAndArchivesCommitsFromBeforeAnInterrupt(t *testing.T) {
 	defer interrupt()
 	f, callCount := feed.newFollower(directory, 0, nil), 0
 	f.onFollowing = func(TimeRange) { interrupt() }
+	clusterTime := time.Now().Add(time.Hour)
+	f.readMaxCommitTime = func(context.Context) (time.Time, error) { return clusterTime, nil }
 	f.readChanges = func(feedContext context.Context, options client.ChangeOptions) iter.Seq2[client.ChangeBatch, error] {
 		return func(yield func(client.ChangeBatch, error) bool) {
 			if callCount++; callCount == 1 {
@@ -370,14 +374,22 @@ func TestFollowerRetriesAndArchivesCommitsFromBeforeAnInterrupt(t *testing.T) {
 			for _, batch := range feed.batches[startIndex:] {
 				yield(batch, nil)
 			}
-			yield(client.ChangeBatch{Cursor: "end", ResolvedTime: time.Now()}, nil)
+			yield(client.ChangeBatch{Cursor: "local time", ResolvedTime: time.Now()}, nil)
+			time.Sleep(10 * pollPeriod)
+			yield(client.ChangeBatch{Cursor: "cluster time", ResolvedTime: clusterTime}, nil)
 			<-feedContext.Done()
 			yield(client.ChangeBatch{}, feedContext.Err())
 		}
 	}
-	_, err := f.createArchive(ctx, fakeClusterID, "0", fakeStartTime, func(_ context.Context, content *manifest) error { return feed.writeRows(directory, content) })
+	covered, err := f.createArchive(ctx, fakeClusterID, "0", fakeStartTime, func(_ context.Context, content *manifest) error { return feed.writeRows(directory, content) })
 	require.NoError(t, err)
+	require.WithinDuration(t, clusterTime, covered.Latest, 0)
 	feed.requireRows(t, Source{Directory: directory}, fakeTickCount)
+
+	var warnings bytes.Buffer
+	f.progress, f.readMaxCommitTime = &Progress{output: &warnings}, func(context.Context) (time.Time, error) { return time.Time{}, client.ErrUnavailable }
+	f.waitForEarlierCommits(t.Context())
+	require.Contains(t, warnings.String(), "may lack the last commits before the interrupt: UNAVAILABLE")
 }
 
 func TestFailedFeedEndsTheFirstBackupAndLeavesNoFile(t *testing.T) {

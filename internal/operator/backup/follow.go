@@ -39,7 +39,17 @@ func Follow(ctx context.Context, store *client.Client, clusterID, directory stri
 	if err := lockDirectory(directory, lock); err != nil {
 		return TimeRange{}, InputError{err}
 	}
-	f := &follower{directory: directory, progress: progress, onFollowing: onFollowing, readChanges: store.ReadChanges, maxFileBytes: maxChangeFileBytes}
+	f := &follower{
+		directory: directory, progress: progress, onFollowing: onFollowing, readChanges: store.ReadChanges, maxFileBytes: maxChangeFileBytes,
+		readMaxCommitTime: func(ctx context.Context) (time.Time, error) {
+			snapshot, err := store.BeginSnapshot(ctx, client.SnapshotOptions{WithCursor: true})
+			if err != nil {
+				return time.Time{}, err
+			}
+			defer snapshot.Close()
+			return snapshot.MaxCommitTime(), nil
+		},
+	}
 	if _, err := os.Stat(filepath.Join(directory, manifestName)); err == nil {
 		return f.continueArchive(ctx, clusterID)
 	}
@@ -64,6 +74,8 @@ type follower struct {
 	onFollowing  func(TimeRange)
 	readChanges  func(context.Context, client.ChangeOptions) iter.Seq2[client.ChangeBatch, error]
 	maxFileBytes int64
+	// readMaxCommitTime returns a bound for all acknowledged commits. This machine's clock can be behind them.
+	readMaxCommitTime func(context.Context) (time.Time, error)
 	// content is the manifest of the last checkpoint. It is not in the directory until hasManifest.
 	content     *manifest
 	hasManifest bool
@@ -104,6 +116,11 @@ func (f *follower) continueArchive(ctx context.Context, clusterID string) (_ Tim
 	default:
 		f.hasManifest = true
 		err = removePendingManifests(f.directory)
+		for index := 0; index < len(f.content.Files) && err == nil; index++ {
+			if _, err = os.Stat(getRowFilePath(f.directory, index)); err != nil {
+				err = fmt.Errorf("the archive has a gap: %w; start a new archive in another directory", err)
+			}
+		}
 	}
 	if err != nil {
 		return TimeRange{}, classifyError(ctx, err)
@@ -194,17 +211,31 @@ func (f *follower) getResolvedTime() time.Time {
 	return f.resolvedTime
 }
 
-// writeCheckpoints runs until the feed fails, or until it has passed the time at which ctx ended.
+// waitForEarlierCommits returns once the feed has resolved all commits that were acknowledged before the call, or after stopTimeout.
+func (f *follower) waitForEarlierCommits(feedContext context.Context) {
+	ctx, cancel := context.WithTimeout(feedContext, stopTimeout)
+	defer cancel()
+	stopTime, err := f.readMaxCommitTime(ctx)
+	for ; err == nil && f.getResolvedTime().Before(stopTime); err = ctx.Err() {
+		time.Sleep(pollPeriod)
+	}
+	if err != nil {
+		f.progress.reportLine("the archive may lack the last commits before the interrupt: %v", err)
+	}
+}
+
+// writeCheckpoints runs until the feed fails, or until it has the commits from before the end of ctx.
 func (f *follower) writeCheckpoints(ctx, feedContext context.Context) error {
 	initial := f.content.Archive.TimeRange
-	var stopTime, checkpointTime time.Time
+	var checkpointTime time.Time
 	isFollowing, warningTime := false, time.Now()
 	for ticks := time.Tick(pollPeriod); ; <-ticks {
-		if ctx.Err() != nil && stopTime.IsZero() {
-			stopTime = time.Now()
+		isInterrupted := ctx.Err() != nil
+		if isInterrupted {
+			f.waitForEarlierCommits(feedContext)
 		}
 		feedErr, resolvedTime := context.Cause(feedContext), f.getResolvedTime()
-		isLast := feedErr != nil || !stopTime.IsZero() && (!resolvedTime.Before(stopTime) || time.Since(stopTime) > stopTimeout)
+		isLast := feedErr != nil || isInterrupted
 		isUsable := !resolvedTime.Before(initial.Earliest)
 		isFirstAdvance := !isFollowing && isUsable && resolvedTime.After(initial.Latest)
 		if isUsable && (isLast || isFirstAdvance || time.Since(checkpointTime) >= checkpointPeriod) {
