@@ -8,7 +8,7 @@
 #define TXNS 3
 #define MAX_ENTRIES 8
 
-/* A Cut and a periodic Restate repeat the writes of the open prepares. */
+/* A Cut and a periodic Restate repeat the writes of the open prepares, a Cut only of those that its snapshot excludes. */
 mtype = { Commit, Prepare, CommitPrepared, Cut, Restate, Seal };
 
 /* For a Cut, included has the transactions that the snapshot adds until the Seal. */
@@ -50,6 +50,7 @@ inline appendChange(entryKind, txn) {
 inline appendCut(includedTxns) {
 	unsealed = includedTxns; snapshotValue = value;
 	appendEntry(Cut, 0);
+	entries[lastIndex].prepares = entries[lastIndex].prepares & ~includedTxns;
 	entries[lastIndex].included = includedTxns; cutIndex = lastIndex
 }
 

@@ -56,7 +56,7 @@ func FuzzParseCursor(f *testing.F) {
 		}
 		require.Len(t, positions, testScope.ShardCount)
 		for _, position := range positions {
-			require.NotZero(t, NewReader(wire.FeedSelection{}, position).GetNextIndex())
+			require.NotZero(t, newTestReader(wire.FeedSelection{}, position).GetNextIndex())
 		}
 		again, err := testScope.ParseCursor(testScope.FormatCursor(positions))
 		require.NoError(t, err)

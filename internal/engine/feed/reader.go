@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"strconv"
 
-	"github.com/edgechase/edgechase/internal/base/bufferpool"
 	"github.com/edgechase/edgechase/internal/base/codec"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/base/seededbug"
@@ -34,6 +33,7 @@ type Reader struct {
 	// Nothing before start is returned. next is the position of the scan, without ScanDistance.
 	start, next wire.FeedPosition
 	prepares    map[model.TxnID]openPrepare
+	bodies      prepareBodies
 	// clockBound is the highest bound of the entries before next.
 	clockBound model.Timestamp
 	// fingerprintIndex is that of the entry from which next.Fingerprint was taken.
@@ -52,9 +52,9 @@ type Reader struct {
 
 // openPrepare is a prepared transaction whose end has not been read.
 type openPrepare struct {
-	// index is that of the last entry with body.
-	index uint64
-	body  []byte
+	// commandID is that of the last command with body.
+	commandID
+	body []byte
 	// floor is below the commit timestamp.
 	floor model.Timestamp
 }
@@ -70,9 +70,9 @@ type snapshotCut struct {
 	isFirstScan bool
 }
 
-// NewReader returns a Reader of the changes from start on. It requires start.ScanDistance < start.Index.
-func NewReader(selection wire.FeedSelection, start wire.FeedPosition) *Reader {
-	r := &Reader{selection: selection, start: start}
+// newReader returns a Reader of the changes from start on. It requires start.ScanDistance < start.Index. The caller must finally call releasePrepares.
+func (b prepareBodies) newReader(selection wire.FeedSelection, start wire.FeedPosition) *Reader {
+	r := &Reader{selection: selection, start: start, prepares: map[model.TxnID]openPrepare{}, bodies: b}
 	if start.IsBeforeSeal {
 		r.cut = &snapshotCut{laterDeltas: map[string]int64{}, isFirstScan: true}
 	}
@@ -82,7 +82,14 @@ func NewReader(selection wire.FeedSelection, start wire.FeedPosition) *Reader {
 
 func (r *Reader) startScan() {
 	r.next = wire.FeedPosition{Index: r.start.Index - r.start.ScanDistance, LossTerm: r.start.LossTerm}
-	r.prepares, r.clockBound, r.fingerprintIndex = map[model.TxnID]openPrepare{}, 0, r.next.Index
+	r.clockBound, r.fingerprintIndex = 0, r.next.Index
+	r.releasePrepares()
+}
+
+func (r *Reader) releasePrepares() {
+	for txn := range r.prepares {
+		r.endPrepare(txn)
+	}
 }
 
 // GetNextIndex returns the index of the entry that ReadEntry needs.
@@ -183,9 +190,10 @@ func (r *Reader) readCommand(kind stored.Kind, txn model.TxnID, body []byte, bou
 func (r *Reader) recordPrepare(txn model.TxnID, body []byte, floor model.Timestamp) {
 	if known, exists := r.prepares[txn]; exists {
 		floor = known.floor
-		bufferpool.Release(known.body)
+		r.bodies.release(known.commandID, known.body)
 	}
-	r.prepares[txn] = openPrepare{index: r.next.Index, body: bufferpool.Clone(body), floor: floor}
+	id := commandID{r.next.Index, r.next.CommandCount}
+	r.prepares[txn] = openPrepare{id, r.bodies.acquire(id, body), floor}
 }
 
 func (r *Reader) raisePrepare(txn model.TxnID, body []byte) error {
@@ -200,20 +208,24 @@ func (r *Reader) raisePrepare(txn model.TxnID, body []byte) error {
 
 func (r *Reader) endPrepare(txn model.TxnID) {
 	if prepare, exists := r.prepares[txn]; exists {
-		bufferpool.Release(prepare.body)
+		r.bodies.release(prepare.commandID, prepare.body)
 		delete(r.prepares, txn)
 	}
 }
 
 func (r *Reader) readCommitPrepared(txn model.TxnID, body []byte, page *Page) error {
-	prepare, exists := r.prepares[txn]
-	if !exists { // The scan starts after the prepares whose changes have all been sent.
-		if r.next.Index < r.start.Index || r.next.Index == r.start.Index && r.next.CommandCount < r.start.CommandCount {
-			return nil
-		}
-		return fmt.Errorf("the prepare of transaction %s precedes the scan", txn)
+	err := r.codec.Decode(body, &r.decision)
+	switch prepare, exists := r.prepares[txn]; {
+	case exists:
+		err = cmp.Or(err, r.codec.Decode(prepare.body, &r.prepared))
+	case r.cut != nil && r.cut.includedTxns[txn]: // The cut has not restated it, because only its sums matter.
+		r.prepared.Writes = r.prepared.Writes[:0]
+	case r.next.Index < r.start.Index || r.next.Index == r.start.Index && r.next.CommandCount < r.start.CommandCount:
+		return nil // The scan starts after the prepares whose changes have all been sent.
+	default:
+		err = fmt.Errorf("the prepare of transaction %s precedes the scan", txn)
 	}
-	if err := cmp.Or(r.codec.Decode(prepare.body, &r.prepared), r.codec.Decode(body, &r.decision)); err != nil {
+	if err != nil {
 		return err
 	}
 	r.prepared.Writes = append(r.prepared.Writes, r.decision.Sums...)

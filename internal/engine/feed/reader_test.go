@@ -41,6 +41,10 @@ func (l *testLog) endEntry() {
 	l.entries, l.batch = append(l.entries, l.batch), nil
 }
 
+func newTestReader(selection wire.FeedSelection, start wire.FeedPosition) *Reader {
+	return prepareBodies{}.newReader(selection, start)
+}
+
 // readPage reads up to entryCount entries.
 func (l *testLog) readPage(reader *Reader, maxBytes, entryCount int) (changes []*pb.Change, err error) {
 	page := Page{MaxBytes: maxBytes}
@@ -163,10 +167,11 @@ func newRandomShard(seed uint64) *randomShard {
 	cut := stored.Cut{}
 	s.start.ScanIndex, s.includedTxns = s.getNextIndex(), map[uint64]bool{}
 	for _, txn := range slices.Sorted(maps.Keys(s.prepares)) {
-		s.addCommand(stored.RestatePrepare, txn, &stored.PrepareBodyPrefix{Writes: s.prepares[txn].writes})
 		if s.random.IntN(2) == 0 {
 			s.includedTxns[txn], cut.IncludedTxns = true, append(cut.IncludedTxns, model.TxnID{Sequence: txn})
 			s.endEntry()
+		} else {
+			s.addCommand(stored.RestatePrepare, txn, &stored.PrepareBodyPrefix{Writes: s.prepares[txn].writes})
 		}
 	}
 	// This transaction fails its condition, and commits under the same ID after the seal.
@@ -210,7 +215,7 @@ func TestReaderReturnsEachChangeOnceAcrossRestarts(t *testing.T) {
 			return !strings.HasPrefix(string(change.Key), selection.Prefix) || model.IsRequestRecordKey(change.Key) && !selection.IncludeRequestRecords
 		})
 		position, resolved := MakeStartPositions([]wire.FeedStart{shard.start})[0], model.Timestamp(0)
-		for reader := NewReader(selection, position); position.Index < shard.getNextIndex(); {
+		for reader := newTestReader(selection, position); position.Index < shard.getNextIndex(); {
 			changes, err := shard.readPage(reader, 1<<shard.random.IntN(12), 1+shard.random.IntN(8))
 			require.NoError(t, err, "seed %d", seed)
 			require.Equal(t, describeChanges(remaining[:min(len(changes), len(remaining))]), describeChanges(changes), "seed %d", seed)
@@ -220,7 +225,7 @@ func TestReaderReturnsEachChangeOnceAcrossRestarts(t *testing.T) {
 			require.False(t, slices.ContainsFunc(remaining, func(change *pb.Change) bool { return change.CommitTimestamp <= uint64(resolved) }), "seed %d", seed)
 			require.GreaterOrEqual(t, position.Index-position.ScanDistance, previous.Index-previous.ScanDistance, "seed %d", seed)
 			if position != previous && shard.random.IntN(2) == 0 {
-				reader = NewReader(selection, position)
+				reader = newTestReader(selection, position)
 			}
 		}
 		require.Empty(t, remaining, "seed %d", seed)
@@ -238,7 +243,7 @@ func TestPromiseAdvancesTheResolvedTimestamp(t *testing.T) {
 	log.endEntry()
 	log.addCommand(stored.RestatePrepare, 1, new(stored.PrepareBodyPrefix))
 	log.endEntry()
-	reader := NewReader(wire.FeedSelection{}, wire.FeedPosition{Index: 1})
+	reader := newTestReader(wire.FeedSelection{}, wire.FeedPosition{Index: 1})
 	for index, expected := range []struct{ scanDistance, resolved uint64 }{{1, 100}, {2, 100}, {3, 250}, {1, 250}} {
 		_, err := log.readPage(reader, maxPageBytes, 1)
 		require.NoError(t, err)
@@ -258,7 +263,7 @@ func TestReaderRefusesAGap(t *testing.T) {
 		var log testLog
 		addCommand(&log)
 		log.endEntry()
-		_, err := log.readPage(NewReader(wire.FeedSelection{}, wire.FeedPosition{Index: 1}), maxPageBytes, 1)
+		_, err := log.readPage(newTestReader(wire.FeedSelection{}, wire.FeedPosition{Index: 1}), maxPageBytes, 1)
 		require.ErrorContains(t, err, expectedError)
 	}
 }
@@ -281,14 +286,14 @@ func TestReaderRefusesExactlyThePositionsAfterADivergence(t *testing.T) {
 		}
 	}
 	const oneChangeBytes = 60
-	for reader := NewReader(wire.FeedSelection{}, wire.FeedPosition{Index: 1}); reader.GetNextIndex() <= entryCount; {
+	for reader := newTestReader(wire.FeedSelection{}, wire.FeedPosition{Index: 1}); reader.GetNextIndex() <= entryCount; {
 		changes, err := logs[0].readPage(reader, oneChangeBytes, 1)
 		require.NoError(t, err)
 		require.LessOrEqual(t, len(changes), 1)
 		position, _ := reader.GetPosition()
-		_, err = logs[0].readPage(NewReader(wire.FeedSelection{}, position), maxPageBytes, entryCount)
+		_, err = logs[0].readPage(newTestReader(wire.FeedSelection{}, position), maxPageBytes, entryCount)
 		require.NoError(t, err, "%+v", position)
-		changes, err = logs[1].readPage(NewReader(wire.FeedSelection{}, position), maxPageBytes, entryCount)
+		changes, err = logs[1].readPage(newTestReader(wire.FeedSelection{}, position), maxPageBytes, entryCount)
 		if position.Index >= divergedIndex && (position.Index > divergedIndex || isInsideEntry(&position)) {
 			require.ErrorIs(t, err, ErrDiverged, "%+v", position)
 		} else {
@@ -298,6 +303,31 @@ func TestReaderRefusesExactlyThePositionsAfterADivergence(t *testing.T) {
 	}
 }
 
+func TestReadersShareTheBodiesOfOpenPrepares(t *testing.T) {
+	var log testLog
+	for txn, value := range []string{"a", "b"} {
+		write := stored.Write{Key: []byte("key"), Value: model.Value{Data: []byte(strings.Repeat(value, minSharedBodyBytes)), Exists: true}}
+		log.addCommand(stored.Prepare, uint64(txn), &stored.PrepareBody{Writes: []stored.Write{write}})
+	}
+	log.endEntry()
+	log.addCommand(stored.CommitPrepared, 1, &stored.CommitPreparedBody{Timestamp: 1})
+	log.endEntry()
+	bodies, readers := prepareBodies{}, make([]*Reader, 3)
+	for index := range readers {
+		readers[index] = bodies.newReader(wire.FeedSelection{}, wire.FeedPosition{Index: 1})
+		_, err := log.readPage(readers[index], maxPageBytes, 1)
+		require.NoError(t, err)
+		require.Same(t, &readers[0].prepares[model.TxnID{}].body[0], &readers[index].prepares[model.TxnID{}].body[0])
+	}
+	for _, reader := range readers {
+		changes, err := log.readPage(reader, maxPageBytes, 1)
+		require.NoError(t, err)
+		require.Equal(t, strings.Repeat("b", minSharedBodyBytes), string(changes[0].Value))
+		reader.releasePrepares()
+	}
+	require.Empty(t, bodies)
+}
+
 func TestLargestChangeFitsItsLimit(t *testing.T) {
 	var log testLog
 	log.addCommand(stored.Commit, 1, &stored.CommitBody{Writes: []stored.Write{{
@@ -305,7 +335,7 @@ func TestLargestChangeFitsItsLimit(t *testing.T) {
 		Value: model.Value{Data: make([]byte, model.MaxValueBytes), Exists: true},
 	}}})
 	log.endEntry()
-	changes, err := log.readPage(NewReader(wire.FeedSelection{IncludeRequestRecords: true}, wire.FeedPosition{Index: 1}), maxChangeBytes, 1)
+	changes, err := log.readPage(newTestReader(wire.FeedSelection{IncludeRequestRecords: true}, wire.FeedPosition{Index: 1}), maxChangeBytes, 1)
 	require.NoError(t, err)
 	require.Len(t, changes, 1)
 }

@@ -65,6 +65,7 @@ type Source struct {
 	*Sources
 	replica Replica
 	scans   map[scanKey]*scan
+	bodies  prepareBodies
 	// waitingScans have a poll, and have read all applied entries.
 	waitingScans []*scan
 }
@@ -101,7 +102,7 @@ type scan struct {
 
 // NewSource returns the Source of replica.
 func (s *Sources) NewSource(replica Replica) *Source {
-	return &Source{Sources: s, replica: replica, scans: map[scanKey]*scan{}}
+	return &Source{Sources: s, replica: replica, scans: map[scanKey]*scan{}, bodies: prepareBodies{}}
 }
 
 // SendPage answers the request with the ID page.Call.
@@ -126,7 +127,7 @@ func (s *Source) HandleRead(from Caller, request *wire.FeedRead) {
 			s.SendPage(from, &wire.FeedPage{Call: request.Call, Status: wire.FeedUnavailable})
 			return
 		}
-		current = &scan{source: s, key: key, reader: NewReader(request.Selection, request.Position)}
+		current = &scan{source: s, key: key, reader: s.bodies.newReader(request.Selection, request.Position)}
 		s.scans[key] = current
 	}
 	current.request, current.requestTime, current.page = request, s.Context.Now(), Page{MaxBytes: min(request.MaxBytes, maxChangeBytes)}
@@ -165,6 +166,7 @@ func (c *scan) close() {
 	c.timer.Stop()
 	c.stopWaiting()
 	c.releaseDisk()
+	c.reader.releasePrepares()
 	c.request = nil
 	delete(c.source.scans, c.key)
 }

@@ -75,12 +75,16 @@ func (k *feedKeeper) proposeRemaining(snapshot model.TxnID, remaining time.Durat
 	k.scheduleTick()
 }
 
-// proposeCut gives the commands of a cut entries of their own, as package stored describes.
+// proposeCut gives the commands of a cut entries of their own, as package stored describes. It does not restate
+// the prepares that cut includes, which end before its seal. While their primary is down, each attempt to open would log them again.
 func (k *feedKeeper) proposeCut(snapshot model.TxnID, cut *stored.Cut) {
 	k.proposer.proposeBatch()
 	prepares := k.collectPrepares()
 	if seededbug.IsActive(seededbug.RestateAppliedPrepares) {
 		clear(prepares.changes)
+	}
+	for _, txn := range cut.IncludedTxns {
+		prepares.changes[txn] = nil
 	}
 	k.proposeRemaining(snapshot, k.env.cluster.Limits.ChangeRetention)
 	if !seededbug.IsActive(seededbug.NoRestatement) {

@@ -44,6 +44,17 @@ func TestRetentionOfAFeedSpansLeadersAndIgnoresTheWallClock(t *testing.T) {
 	}
 }
 
+func TestCutRestatesOnlyThePreparesThatItsSnapshotExcludes(t *testing.T) {
+	h := newProtocolHarness(t)
+	txn := h.lockRow()
+	h.deliver(h.makeCommitRequest(txn, localShard+1, "value"))
+	require.Equal(t, []stored.Kind{stored.Prepare}, h.takeProposedKinds())
+	h.replica.table.feed.proposeCut(model.TxnID{Sequence: 1}, &stored.Cut{})
+	require.Equal(t, []stored.Kind{stored.EnableFeed, stored.RestatePrepare, stored.CutSnapshot}, h.takeProposedKinds())
+	h.replica.table.feed.proposeCut(model.TxnID{Sequence: 2}, &stored.Cut{IncludedTxns: []model.TxnID{txn.id}})
+	require.Equal(t, []stored.Kind{stored.EnableFeed, stored.CutSnapshot}, h.takeProposedKinds())
+}
+
 func TestHeartbeatsEndWithTheirReader(t *testing.T) {
 	h := newProtocolHarness(t)
 	h.replica.noteFeedReader()

@@ -10,7 +10,7 @@ import (
 // Command kinds of the change feed. See journal/change-feed.md.
 //
 // The cut of a snapshot with a cursor is a sequence of entries without a commit: EnableFeed, a RestatePrepare for each open
-// prepare, and CutSnapshot. So the first CutSnapshot from the start of that sequence is the cursor's own.
+// prepare that the snapshot excludes, and CutSnapshot. So the first CutSnapshot from the start of that sequence is the cursor's own.
 const (
 	// EnableFeed (FeedBody) has every replica retain its log, unless it has no remaining time. It also occurs in saved states.
 	EnableFeed Kind = 180
