@@ -105,6 +105,11 @@ func isInsideEntry(position *wire.FeedPosition) bool {
 	return position.CommandCount > 0 || position.WriteCount > 0
 }
 
+// hasDiverged takes the fingerprint that this log has at r.start.
+func (r *Reader) hasDiverged(fingerprint uint32) bool {
+	return fingerprint != r.start.Fingerprint && !seededbug.IsActive(seededbug.SkipMissingEntries)
+}
+
 // GetPosition returns the position after the changes so far. They include all up to the resolved timestamp, which is 0 if unknown.
 func (r *Reader) GetPosition() (position wire.FeedPosition, resolved model.Timestamp) {
 	if r.isBeforeStart() {
@@ -125,7 +130,7 @@ func (r *Reader) GetPosition() (position wire.FeedPosition, resolved model.Times
 // ReadEntry adds the changes of the entry at GetNextIndex to page, until that is full. It does not retain data, which is empty for an entry without commands.
 func (r *Reader) ReadEntry(data []byte, page *Page) error {
 	bound, commandCount := stored.FindClockBound(data), uint32(0)
-	if r.WorkCount++; r.next.Index == r.start.Index && isInsideEntry(&r.start) && uint32(bound) != r.start.Fingerprint {
+	if r.WorkCount++; r.next.Index == r.start.Index && isInsideEntry(&r.start) && r.hasDiverged(uint32(bound)) {
 		return ErrDiverged
 	}
 	err := stored.VisitCommands(data, func(kind stored.Kind, txn model.TxnID, body []byte) (err error) {
@@ -142,7 +147,7 @@ func (r *Reader) ReadEntry(data []byte, page *Page) error {
 	switch {
 	case err == nil:
 		r.next.Index, r.next.CommandCount, r.clockBound = r.next.Index+1, 0, max(r.clockBound, bound)
-		if r.next.Index == r.start.Index && !isInsideEntry(&r.start) && r.next.Fingerprint != r.start.Fingerprint {
+		if r.next.Index == r.start.Index && !isInsideEntry(&r.start) && r.hasDiverged(r.next.Fingerprint) {
 			return ErrDiverged
 		}
 	case errors.Is(err, errRewound):

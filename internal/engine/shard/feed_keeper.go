@@ -40,6 +40,8 @@ type feedKeeper struct {
 	expiry, readerDeadline time.Duration
 	// prepareOffsets has the prepares that the last tick found open. Each was last stated before that proposer.getNextOffset.
 	prepareOffsets map[model.TxnID]int
+	// restatementEnd is the proposer.getNextOffset after the last restatement of over minRestatementDistance bytes.
+	restatementEnd int
 }
 
 // isFeedEnabled depends only on the applied log.
@@ -100,10 +102,17 @@ func (k *feedKeeper) collectPrepares() proposedPrepares {
 }
 
 func (k *feedKeeper) restatePrepares(prepares proposedPrepares, txns []model.TxnID) {
+	startOffset := k.proposer.getNextOffset()
 	for _, txn := range txns {
 		k.proposer.proposeLazily(stored.RestatePrepare, txn, k.env.buffers.decodePreparePrefix(prepares.findBody(txn)))
 	}
+	if endOffset := k.proposer.getNextOffset(); endOffset-startOffset > minRestatementDistance {
+		k.restatementEnd = endOffset
+	}
 }
+
+// canProposeCut is false until a large restatement has been applied. Restatements take no credit, so nothing else bounds their memory.
+func (k *feedKeeper) canProposeCut() bool { return k.proposer.appliedBytes >= k.restatementEnd }
 
 func (k *feedKeeper) scheduleTick() {
 	if !k.timer.IsPending() {

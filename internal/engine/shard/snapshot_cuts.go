@@ -47,6 +47,8 @@ type snapshotCut struct {
 	includedTxns                 []*transaction
 	expiry                       time.Duration
 	isCutApplied, isSealProposed bool
+	// preparedBytes is the size of the prepares of includedTxns, whose writes the view copies when they commit.
+	preparedBytes int
 	// feedStart is filled while the commands are applied. Its ScanIndex stays 0 for a snapshot without a cursor.
 	feedStart wire.FeedStart
 }
@@ -131,7 +133,8 @@ func (c *snapshotCutter) handleAnsweredHold(hold *snapshotHold) {
 // belongs to the snapshot, and of the later ones exactly those of the hold's ordered transactions.
 func (c *snapshotCutter) cutSnapshot(from caller, hold *snapshotHold) {
 	defer c.holds.endHold(hold)
-	if !c.holds.isIntact(hold) {
+	exceedsMemory := len(hold.orderedTxns) > 0 && c.countUnsealedBytes() >= maxUnsealedBytes || hold.request.WithCursor && !c.feed.canProposeCut()
+	if !c.holds.isIntact(hold) || exceedsMemory {
 		from.sendStatus(wire.StatusRetry)
 		return
 	}
@@ -152,6 +155,7 @@ func (c *snapshotCutter) cutSnapshot(from caller, hold *snapshotHold) {
 	}
 	for _, txn := range hold.orderedTxns {
 		cut.owners[txn] = txn.State.owner
+		cut.preparedBytes += len(c.replica.state.prepared.Get(txn.ID))
 		body.IncludedTxns = append(body.IncludedTxns, txn.ID)
 	}
 	if c.cuts = append(c.cuts, cut); hold.request.WithCursor {
@@ -159,6 +163,16 @@ func (c *snapshotCutter) cutSnapshot(from caller, hold *snapshotHold) {
 	} else {
 		c.proposer.propose(stored.CutSnapshot, cut.id, body)
 	}
+}
+
+// maxUnsealedBytes bounds the copies of the snapshots that wait for the same prepares, as when the primary of those is down.
+const maxUnsealedBytes = 64 << 20
+
+func (c *snapshotCutter) countUnsealedBytes() (byteCount int) {
+	for _, cut := range c.cuts {
+		byteCount += cut.preparedBytes
+	}
+	return byteCount
 }
 
 // hasUnappliedWrites counts any sum, and a commit whose locks were released early, because their keys are not known here. It also counts

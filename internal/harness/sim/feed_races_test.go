@@ -110,7 +110,7 @@ func runPromiseDuringCommit(s *script) {
 func TestPromiseStaysBelowAProposedCommit(t *testing.T) { runScript(t, runPromiseDuringCommit) }
 
 // runExcludedIncrementFirst has an increment that the snapshot excludes precede, in the log, one that it includes.
-// Two large writes before both fill a page, so that the consumer restarts before the seal.
+// Two large writes before both fill a batch, so that the consumer restarts before the seal.
 func runExcludedIncrementFirst(s *script) {
 	s.commitIncrement(10)
 	decisions := s.withholdMessages(anyNode, anyNode, "wire.Decision ")
@@ -118,7 +118,7 @@ func runExcludedIncrementFirst(s *script) {
 	c := s.beginConsumer(s.getNode(consumerNode), "", nil)
 	c.restartPercent, c.maxPause = 100, settleTime
 	s.runFor(2 * settleTime)
-	s.writeLargeRows(2, 12<<10)
+	s.writeLargeRows(2, 600<<10)
 	s.commitIncrement(2)
 	require.Empty(s.t, c.cursor)
 	decisions.deliverMessages()

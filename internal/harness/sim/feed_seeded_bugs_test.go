@@ -26,7 +26,7 @@ func TestSeededBugsOfTheFeedAreDetectedInScripts(t *testing.T) {
 		{seededbug.NoPromise, FeedProgress, runWaitingPrepare},
 		{seededbug.NoRestatement, FeedProgress, runWaitingPrepare},
 		{seededbug.SingleIndex, FeedProgress, runWaitingPrepare},
-		{seededbug.RestartAfterCut, FeedSafety, runExcludedIncrementFirst},
+		{seededbug.RestartAfterCut, FeedProgress, runExcludedIncrementFirst},
 		{seededbug.PromiseAfterCommit, FeedSafety, runDecisionAfterLinkReset},
 		{seededbug.UnstoredDecisionTimestamp, FeedSafety, runDecisionAfterLinkReset},
 		{seededbug.PromiseFromClock, FeedSafety, runPromiseDuringCommit},
