@@ -160,6 +160,7 @@ Add each new entry under its subject. A test in `internal/harness/manualtest` fa
 - [How a snapshot is ordered](snapshot-ordering.md)
 - [A change feed, and restore to a point in time](change-feed.md)
 - [Serving the change feed](change-feed-reads.md)
+- [The change feed, tested by a non-author](change-feed-tests.md)
 - [The feed refers to the Raft log instead of copying it](feed-references.md)
 - [What has been shown for a system of record](system-of-record-checks.md)
 - [Archives, and the checks of the feed on real processes](archives.md)

@@ -56,5 +56,4 @@ With 50 KB rows on an emulated disk of 30 MiB/s and 400 MiB of memory, a closed 
 - A shard with less than 128 KiB keeps its entries in the Raft log until that is half full, which lengthens a restart.
 - A copy of a replica does not bring its retained log.
 - One stream passes through one event loop, and a feed cannot be divided among consumers except by prefix.
-- A cursor does not notice that all nodes were rolled back together to older disks.
 - No run had more than 60 nodes, or a slow link.

@@ -31,7 +31,7 @@ Each was first found by reading the code, and then confirmed by the named varian
 |---|---|---|---|
 | 1 | T reads a, and that read-only shard votes and releases. U overwrites a at time 1. T commits b at time 2. The state at 1 has U without T, which precedes it in the serial order. No snapshot could have returned it. | The guarantee above is weaker than a snapshot's, and the manual must say so. | `SERIAL_PREFIX` |
 | 2 | `CommitPrepared` has no writes. A cursor that lies between it and its `Prepare` cannot produce the change. | A position has two indexes: where to scan from, and what has been sent. | `SINGLE_INDEX` |
-| 3 | A prepare is open at a snapshot's cut, and is not ordered. Its writes are before the cut, where no log was retained. | The cut's entry repeats the open prepares. | `NO_RESTATEMENT` |
+| 3 | A prepare is open at a snapshot's cut, and is not ordered. Its writes are before the cut, where no log was retained. | The cut's entry repeats the open prepares that it excludes. | `NO_RESTATEMENT` |
 | 4 | A transaction that the seal waited for fails its condition. A resume commits it under the same ID after the seal, and the feed skips it. | The IDs count only until the seal. A cursor before the seal scans from the cut. | `SKIP_AFTER_SEAL`, `RESTART_AFTER_CUT` |
 | 5 | After the cut, an excluded increment is logged before an included one. Its sum lacks a delta that the snapshot has, and no later change follows. A copy that stores values stays wrong. | Until the seal, the reader adds the later included deltas to each sum. | `UNCORRECTED_SUM` |
 | 6 | A primary forgets a decision that its participant has applied. It then promises a time above that commit, to a reader that is still before the `CommitPrepared`. | Only the participant's leader asks, and logs the promise while the prepare is open. | `UNLOGGED_PROMISE` |
@@ -74,12 +74,12 @@ Meanwhile every replica has `retention.Hold{Index: 0, MaxBytes: limit}`, which i
 
 | Option | Size with 400 shards | Result |
 |---|---|---|
-| **A position per shard** | About 7 bytes each as varints: 2.8 KB, or 3.7 KB in base64. About 40 bytes for one tag. | Chosen. One stopped shard delays only the resolved timestamp. |
+| **A position per shard** | About 10 bytes each: 4 KB, or 5.4 KB in base64. About 40 bytes for one tag. | Chosen. One stopped shard delays only the resolved timestamp. |
 | One timestamp | 8 bytes | It cannot express a snapshot (`CURSOR_IS_TIMESTAMP`). No change could be sent before all shards have resolved it. |
 | A name, with positions kept by the cluster | A few bytes | It needs writes, expiry and administration, and cannot be stored atomically with the consumer's own data. |
 
 A cursor has a version, the history ID, the shard count, a hash of the prefix, and a checksum. Each position has the sent index, the count of changes sent from the next entry, the distance back to the scan's start,
-`LossTerm`, and whether the snapshot's seal is still ahead. Each response has one cursor, and the resolved timestamp of all its shards. A consumer that stores the cursor together with its effects gets each change once.
+a [fingerprint](change-feed-tests.md#a-rollback-of-all-machines), `LossTerm`, and whether the snapshot's seal is still ahead. Each response has one cursor, and the resolved timestamp of all its shards. A consumer that stores the cursor together with its effects gets each change once.
 It must also store the changes above the resolved timestamp, if it waits for whole transactions. A restarted reader can report a lower resolved timestamp; the consumer keeps the maximum.
 
 A feed without a cursor begins with a cut that nobody reads. The leader restates its long prepares once the log has grown by 1 MiB and by 16 times their size,
@@ -141,7 +141,7 @@ between entries in memory. On a slow disk it never answered before the reader's 
 After both fixes, 3,030 runs of other seeds had no finding, 864 of them with recoveries and 119 with a sparse backbone.
 
 Fifteen seeded bugs are caught, ten of them only with a script in the tests. Random runs seldom have a prepare that lasts a second, or a page that ends between a cut and its seal.
-The tests catch three as a refused cursor, because the reader notices the missing prepare itself: `single-index`, `no-restatement` and `ignore-recovery`.
+The tests catch four as a refused cursor, because the reader notices the missing entry itself: `single-index`, `no-restatement`, `restart-after-cut` and `ignore-recovery`.
 `SKIP_AFTER_SEAL` has no seeded bug and no script, because the reader drops the included IDs together with its cut. `UNCOVERED_VOTE` and `VOTE_BEFORE_ENTRY` have only the older `early-read-only-vote`, which breaks P5 too.
 
 Not covered: a primary that has promised a bound, loses that entry in a recovery, and then commits with a clock that is still behind it. That needs a recovery within the 5 s by which clocks may differ.
