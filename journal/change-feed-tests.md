@@ -4,7 +4,7 @@
 had read, and the number of its transaction's writes, and counters summed to 0. Consumers of changes and of whole transactions began from snapshots during the faults, and restarted
 every 40 batches. Nine exports of an archive were compared with their changes.
 
-It found no wrong change in these runs, each of 3,000 to 7,500 commits: six rebuilds in turn, six kills or stops of all nodes, three recoveries without a loss, two drains of half of the nodes,
+It found no wrong change in these runs, each of 3,000 to 7,500 commits: six rebuilds in turn, six kills or stops of all nodes, three recoveries without a loss, four drains of half of the nodes,
 five replicas with two failed nodes and a retention of 10 s, and an upgrade from killed nodes of the release. After a recovery with a loss, the retained logs of the returning nodes
 served none of the undone changes. Four runs of `chaos --changes --faults all` with staged, delegated and idempotent commits passed too.
 
@@ -35,6 +35,7 @@ Two cases still wait instead of expiring: a rollback to before a recovery with a
 | Each scan copied each open prepare. | 120 consumers beside prepares of 2 MiB raised a node's peak by 0.6 to 1.3 GB. | A replica has one copy, and the peak is within 0.1 GB of that with two consumers. |
 | A snapshot cannot open while the primary of an included prepare is down, and each attempt restated all prepares. | 20 new consumers logged 900 MiB in 12 s, and a small commit took 2.8 s. | A cut omits the prepares that it includes, and waits while an earlier large restatement is unapplied. They log under 60 MiB. |
 | When that primary returned, each waiting snapshot copied the included writes, on every replica. This needs no feed. | 100 prepares of 1 MiB: 1.8 to 3.9 GB on each node, and a small commit took 5 to 14 s. | The waiting snapshots of a shard include about 64 MiB: 0.4 to 0.9 GB, and at most 0.21 s. |
+| A drain replaces all replicas of a small shard within a second, and a copy has no earlier entries. | In one of two runs, two current consumers of whole transactions expired when they reconnected. | A leader that was just copied keeps the old voter for 5 s. A copy with its retained log would also cover consumers that lag more. |
 | After a signal, `backup --follow` waited until its own clock's time was resolved. | By reading: with a clock behind the cluster's, it omitted the last commits. | It takes the time from a snapshot, and warns after its timeout. |
 | `backup --follow` continued an archive that lacked a row file. | Nobody noticed before the restore. | Refused by name |
 

@@ -49,7 +49,7 @@ func newLeadership(driver *raftDriver) *leadership {
 	l.followers.inheritSilences(peers.silences)
 	l.reconfiguration = reconfiguration{
 		env: env, peers: peers, log: log, followers: &l.followers, proposals: &l.proposals, getDamage: applier.getDamage,
-		barrierIndex: log.memory.getLastIndex() + 1,
+		machine: applier.machine, barrierIndex: log.memory.getLastIndex() + 1,
 	}
 	l.handovers = handoverPlanner{
 		env: env, log: log, applier: applier, followers: &l.followers, transfer: &l.transfer, reconfiguration: &l.reconfiguration,

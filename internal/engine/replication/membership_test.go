@@ -55,6 +55,20 @@ func TestShardsMoveToDisjointNodes(t *testing.T) {
 	c.requireConvergence()
 }
 
+func TestMoveToDisjointNodesKeepsRetainedEntriesForTheOverlap(t *testing.T) {
+	for _, retainedLogBytes := range []int64{0, 1 << 20} {
+		c := newSettledCluster(t, 1, 3, 1)
+		c.shards[0].retainedLogBytes = retainedLogBytes
+		for range 3 {
+			c.addNode()
+		}
+		startTime := c.now
+		c.moveAllShards(4, 5, 6)
+		require.Equal(t, retainedLogBytes > 0, c.now-startTime >= minLogOverlap, "the move took %v", c.now-startTime)
+		c.requireConvergence()
+	}
+}
+
 func TestWipedInitialNodesDoNotStartANewGroup(t *testing.T) {
 	for _, initialNodeCount := range []int{1, 3, 6} {
 		c := newSettledCluster(t, 1, initialNodeCount, 1)

@@ -20,6 +20,9 @@ const minStoredEntryBytes = 256 << 10
 
 // shardOracle outlives all replicas, and knows all that any of them has applied or led.
 type shardOracle struct {
+	// retainedLogBytes is the result of StateMachine.GetRetainedLogBytes on all replicas.
+	retainedLogBytes int64
+
 	digests     map[uint64]uint64 // by index: the digest of all entries through it
 	lastIndex   uint64
 	leaderships []*observedTerm

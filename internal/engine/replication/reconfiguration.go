@@ -2,11 +2,16 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/replication/rejoin"
 	"github.com/edgechase/edgechase/internal/storage"
 )
+
+// While a state machine retains its entries, a leader that was just copied keeps the responsive voters for minLogOverlap. A small shard
+// could otherwise lose all its replicas within a second, and with them the entries that a current reader has yet to take.
+const minLogOverlap = 5 * time.Second
 
 // reconfiguration moves a leader's group toward its desired replicas, one member at a time.
 type reconfiguration struct {
@@ -16,6 +21,7 @@ type reconfiguration struct {
 	followers *followerSet
 	proposals *proposalQueue
 	getDamage func() storage.Damage
+	machine   StateMachine
 
 	// barrierIndex must be applied before the next step. It is that of the previous step, or of the term's
 	// first entry. Two steps in progress at once could have quorums that do not intersect.
@@ -93,9 +99,10 @@ func (r *reconfiguration) findSurplusVoter() (surplus model.NodeID) {
 	if len(voters) <= len(desired) || r.getDamage() != storage.DamageNone {
 		return 0
 	}
+	needsOverlap := r.env.context.Now() < r.log.overlapEnd && r.machine.GetRetainedLogBytes() > 0
 	for _, node := range removeNode(voters, r.env.self) {
 		isRemovable := !slices.Contains(desired, node) && r.followers.hasQuorum(removeNode(voters, node), (*follower).hasIntactCopy)
-		if isRemovable && (surplus == 0 || !r.followers.get(node).isResponsive()) {
+		if isRemovable && (surplus == 0 && !needsOverlap || !r.followers.get(node).isResponsive()) {
 			surplus = node
 		}
 	}

@@ -48,7 +48,7 @@ func (m *testMachine) EncodeGenerationStart(order *recoveryplan.Order) []byte {
 	return codec.Marshal(&testProposal{order.Generation.FirstTerm, 1})
 }
 
-func (*testMachine) GetRetainedLogBytes() int64 { return 0 }
+func (m *testMachine) GetRetainedLogBytes() int64 { return m.oracle.retainedLogBytes }
 
 func (*testMachine) DescribeState([][]byte) recoveryplan.ShardState { return recoveryplan.ShardState{} }
 

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -39,6 +40,8 @@ type replicaLog struct {
 	detachedEntries []raftpb.Entry
 	// recoveredBytes is the size of the entries at start-up.
 	recoveredBytes int
+	// overlapEnd is minLogOverlap after the last copy, which has brought none of the earlier entries.
+	overlapEnd time.Duration
 }
 
 // GetEntries implements retention.Memory.

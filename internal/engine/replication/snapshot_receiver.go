@@ -96,6 +96,7 @@ func (r *replica) finishInstall(received *checkpoint) {
 		return
 	}
 	r.log.moveTo(received.applied, received.membership)
+	r.log.overlapEnd = r.env.context.Now() + minLogOverlap
 	r.log.discardUnusableEntries()
 	r.recovery.checkCatchUp()
 	r.driver.start()
