@@ -22,7 +22,8 @@ would continue as soon as the log had reached it. The consumer then keeps undone
 | One timestamp in the cursor, which later entries must exceed | The new entries are later than the undone ones. |
 | **32 bits of the last clock bound in each position** | Chosen. A new scan reads that entry again, and compares. 400 shards take 5,400 characters instead of 3,200. |
 
-A leader with a lease has every committed entry, so it also refuses a cursor beyond the end of its log. A follower cannot tell that from its own lag.
+A cursor beyond the end of the log expires once the leader and all other replicas have said so twice. At first the leader's word sufficed, because it has a lease. In a simulation with mixed timers
+that expired a valid cursor, presumably because a lease only delays the next leader's lock table, and not its entries.
 Two cases still wait instead of expiring: a rollback to before a recovery with a loss, and one to between the cut and the seal of the cursor's snapshot.
 
 ## Other findings

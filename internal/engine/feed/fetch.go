@@ -38,12 +38,31 @@ type fetch struct {
 	attempt *attempt
 	// timer is the timeout of attempt, or starts the next.
 	timer *timers.Timer
-	// askedNodes have failed in this round. hasRefusal means that one lacks the entries, and hasDoubt that one may have them.
-	askedNodes           []model.NodeID
-	hasRefusal, hasDoubt bool
-	refusedRoundCount    int
+	round
+	refusedRoundCount int
 	// failureTime is that of the first failure since the last page, or 0.
 	failureTime time.Duration
+}
+
+// round has the failures since a fetch last began to ask all replicas.
+type round struct {
+	askedNodes []model.NodeID
+	// hasRefusal means that one no longer retains the entries, and hasDoubt that one may have them.
+	hasRefusal, hasDoubt bool
+	// A leader's log can end before a valid position, because its lease can outlast the next election. Then another replica has reached it.
+	isLeaderBehind, mayHaveReached bool
+}
+
+// getExpiry returns the status that these failures prove, or wire.FeedOK.
+func (r *round) getExpiry() wire.FeedStatus {
+	switch {
+	case r.hasRefusal && !r.hasDoubt:
+		return wire.FeedNotRetained
+	case r.isLeaderBehind && !r.mayHaveReached:
+		return wire.FeedDiverged
+	default:
+		return wire.FeedOK
+	}
 }
 
 // attempt is one request to one replica.
@@ -137,6 +156,7 @@ func (f *fetch) handleRouteReady() {
 func (f *fetch) handlePage(page *wire.FeedPage) {
 	stream, answered := f.stream, f.attempt
 	if page.Status != wire.FeedOK {
+		f.isLeaderBehind = f.isLeaderBehind || page.Status == wire.FeedBehind && page.IsLeader
 		f.failAttempt(page.Status)
 		return
 	}
@@ -152,7 +172,7 @@ func (f *fetch) handlePage(page *wire.FeedPage) {
 		}
 	}
 	f.endAttempt()
-	f.askedNodes, f.hasRefusal, f.hasDoubt, f.refusedRoundCount, f.failureTime = f.askedNodes[:0], false, false, 0, 0
+	f.round, f.refusedRoundCount, f.failureTime = round{}, 0, 0
 	f.scannedBound = page.ClockBound
 	f.chooseSize(page)
 	stream.addPage(f, page.Changes, progress{page.Position, max(f.received.resolved, page.Resolved)})
@@ -188,7 +208,8 @@ func (f *fetch) failAttempt(status wire.FeedStatus) {
 		return
 	}
 	f.askedNodes, f.backlogNode = append(f.askedNodes, f.attempt.node), 0
-	f.hasRefusal, f.hasDoubt = f.hasRefusal || status == wire.FeedNotRetained, f.hasDoubt || status == wire.FeedUnavailable
+	f.hasRefusal, f.hasDoubt = f.hasRefusal || status == wire.FeedNotRetained, f.hasDoubt || status == wire.FeedUnavailable || status == wire.FeedBehind
+	f.mayHaveReached = f.mayHaveReached || status == wire.FeedNotRetained || status == wire.FeedUnavailable
 	if f.failureTime == 0 {
 		f.failureTime = driver.context.Now()
 	}
@@ -198,17 +219,17 @@ func (f *fetch) failAttempt(status wire.FeedStatus) {
 }
 
 func (f *fetch) finishRound() {
-	driver := f.stream.driver
-	if f.refusedRoundCount++; !f.hasRefusal || f.hasDoubt || driver.router.GetEpoch(f.shard) == 0 {
+	driver, expiry := f.stream.driver, f.getExpiry()
+	if f.refusedRoundCount++; expiry == wire.FeedOK || driver.router.GetEpoch(f.shard) == 0 {
 		f.refusedRoundCount = 0
 	}
 	switch {
 	case f.refusedRoundCount == expiredRoundCount:
-		f.stream.fail(Failure{Shard: f.shard, Status: wire.FeedNotRetained})
+		f.stream.fail(Failure{Shard: f.shard, Status: expiry})
 	case driver.context.Now()-f.failureTime > driver.cluster.Timers.Unavailable:
 		f.stream.fail(Failure{Shard: f.shard, Status: wire.FeedUnavailable, IsPartlyRetained: f.hasRefusal})
 	default:
-		f.askedNodes, f.hasRefusal, f.hasDoubt = f.askedNodes[:0], false, false
+		f.round = round{}
 		f.scheduleTimer(roundDelay, f.startRead)
 	}
 }

@@ -22,7 +22,7 @@ import (
 var ErrRestored = errors.New("a restore has loaded rows")
 
 // ErrDiverged means that the start position is that of another log, as after a rollback of all replicas.
-var ErrDiverged = errors.New("the log lacks the entries before the position")
+var ErrDiverged = errors.New("the log has other entries before the position")
 
 // errPageFull and errRewound end the visit of an entry's commands.
 var errPageFull, errRewound = errors.New("the page is full"), errors.New("the scan starts again")

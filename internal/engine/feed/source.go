@@ -34,7 +34,6 @@ type Replica interface {
 	NewLogReader(onRead func()) *retention.AppliedReader
 	// GetLossTerm returns the wire.FeedPosition.LossTerm of the applied entries.
 	GetLossTerm() uint64
-	// IsLeader implies a lease, so the log has all committed entries.
 	IsLeader() bool
 }
 
@@ -215,6 +214,7 @@ func (c *scan) continueRead() {
 
 var (
 	errNeedsCredit = errors.New("a poll does not read the disk")
+	errBehind      = errors.New("the log ends before the position")
 	errRecovered   = errors.New("a recovery has lost entries")
 )
 
@@ -225,8 +225,8 @@ func (c *scan) readSlice() (isAtEnd bool, _ error) {
 	switch lossTerm, position := c.source.replica.GetLossTerm(), &c.request.Position; {
 	case lossTerm > position.LossTerm && !seededbug.IsActive(seededbug.IgnoreRecovery):
 		return false, errRecovered
-	case lossTerm == position.LossTerm && !c.log.HasAppended(position.Index-1) && c.source.replica.IsLeader():
-		return false, ErrDiverged
+	case lossTerm == position.LossTerm && !c.log.HasAppended(position.Index-1):
+		return false, errBehind
 	case lossTerm < position.LossTerm || !c.log.HasApplied(position.Index-1):
 		return false, retention.ErrNotApplied
 	}
@@ -305,6 +305,8 @@ func (c *scan) refuseRead(err error) {
 	case errors.Is(err, retention.ErrNotRetained):
 		page.Status = wire.FeedNotRetained
 		c.source.Stats.NotRetainedReads++
+	case errors.Is(err, errBehind):
+		page.Status, page.IsLeader = wire.FeedBehind, c.source.replica.IsLeader()
 	case errors.Is(err, errRecovered):
 		page.Status = wire.FeedRecovered
 	case errors.Is(err, ErrRestored):

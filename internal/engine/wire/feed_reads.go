@@ -91,10 +91,12 @@ const (
 	FeedNotHosted
 	// FeedNotRetained means that the replica lacks the entries. Another may have them.
 	FeedNotRetained
+	// FeedBehind means that the replica's log ends before the position.
+	FeedBehind
 	// FeedRecovered and FeedRestored mean that the rows are no longer the result of the changes.
 	FeedRecovered
 	FeedRestored
-	// FeedDiverged means that the log lacks the entries before the position, or has others in their place.
+	// FeedDiverged means that the entries before the position have been undone.
 	FeedDiverged
 	// FeedInvalid means that the position does not fit the log.
 	FeedInvalid
