@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // readFirstChanges returns the first batch with a change, of a stream of its own.
@@ -26,15 +27,32 @@ func (f *fixture) readFirstChanges(t *testing.T, options client.ChangeOptions) (
 	return batch, err
 }
 
-// As after a return to snapshots of whole machines, the nodes themselves cannot notice the rollback.
-func TestCursorsOfUndoneCommitsExpireAfterARollbackOfAllMachines(t *testing.T) {
-	t.Parallel()
-	const undoneCount = 100
-	f, copies := startFixture(t, 1), t.TempDir()
-	rows, keptCursor := f.copySnapshot(t)
+// copyMachines restarts the nodes. As after a return to snapshots of whole machines, they cannot notice a later rollBack.
+func (f *fixture) copyMachines(t *testing.T) (rollBack func()) {
+	copies := t.TempDir()
 	require.NoError(t, f.StopNodes(f.ListNodeIDs()...))
 	require.NoError(t, os.CopyFS(copies, os.DirFS(f.Directory)))
 	require.NoError(t, f.StartAllNodes(t.Context()))
+	return func() {
+		require.NoError(t, f.StopNodes(f.ListNodeIDs()...))
+		entries, err := os.ReadDir(copies)
+		require.NoError(t, err)
+		for _, entry := range entries {
+			if path := filepath.Join(f.Directory, entry.Name()); entry.IsDir() {
+				require.NoError(t, os.RemoveAll(path))
+				require.NoError(t, os.Rename(filepath.Join(copies, entry.Name()), path))
+			}
+		}
+		require.NoError(t, f.StartAllNodes(t.Context()))
+	}
+}
+
+func TestCursorsOfUndoneCommitsExpireAfterARollbackOfAllMachines(t *testing.T) {
+	t.Parallel()
+	const undoneCount = 100
+	f := startFixture(t, 1)
+	rows, keptCursor := f.copySnapshot(t)
+	rollBack := f.copyMachines(t)
 	for index := range undoneCount {
 		f.commitOnce(t, client.Put(fmt.Sprint("undone/", index), nil))
 	}
@@ -43,16 +61,7 @@ func TestCursorsOfUndoneCommitsExpireAfterARollbackOfAllMachines(t *testing.T) {
 	batch, err := f.readFirstChanges(t, client.ChangeOptions{Cursor: snapshotCursor})
 	require.NoError(t, err)
 
-	require.NoError(t, f.StopNodes(f.ListNodeIDs()...))
-	entries, err := os.ReadDir(copies)
-	require.NoError(t, err)
-	for _, entry := range entries {
-		if path := filepath.Join(f.Directory, entry.Name()); entry.IsDir() {
-			require.NoError(t, os.RemoveAll(path))
-			require.NoError(t, os.Rename(filepath.Join(copies, entry.Name()), path))
-		}
-	}
-	require.NoError(t, f.StartAllNodes(t.Context()))
+	rollBack()
 	for _, commitCount := range []int{0, 2 * undoneCount} { // The log is shorter than the cursors, and then longer.
 		for index := range commitCount {
 			f.commitOnce(t, client.Put(fmt.Sprint("kept/", index), nil))
@@ -66,6 +75,26 @@ func TestCursorsOfUndoneCommitsExpireAfterARollbackOfAllMachines(t *testing.T) {
 	f.commitOnce(t, client.Put(lastKey, nil))
 	require.NoError(t, startCall(t, func() error { return f.followChanges(t, rows, keptCursor) })())
 	require.Len(t, rows, 2*undoneCount+1)
+}
+
+func TestCursorExpiresAfterARollbackOfARecovery(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	rollBack := f.copyMachines(t)
+	require.NoError(t, f.KillNodes(2, 3))
+	f.requireCommand(t, 0, "", "recover", "--lost-nodes", "2,3", "--accept-data-loss")
+	_, cursor := f.copySnapshot(t)
+	rollBack()
+	f.commitOnce(t, client.Put(lastKey, nil))
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*f.Config.Timers.Unavailable)
+	defer cancel()
+	var batch client.ChangeBatch
+	var err error
+	for batch, err = range f.store.ReadChanges(ctx, client.ChangeOptions{Cursor: cursor}) {
+		require.Empty(t, batch.Changes)
+	}
+	knownissue.ExpectFailure(t, "a cursor after a rollback of a recovery", func(t require.TestingT) { require.ErrorIs(t, err, client.ErrCursorExpired) })
 }
 
 func TestConsumerOfOneBatchPerStreamGetsAResolvedTime(t *testing.T) {
