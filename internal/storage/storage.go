@@ -1,9 +1,3 @@
-// Package storage defines what replicas need from a disk.
-//
-// Every handle belongs to one event loop. No method blocks on I/O. Callbacks run on
-// that loop, after the method has returned unless its comment says otherwise. Writes
-// have no error results: a full disk delays callbacks, and any other write error stops
-// the node. A read of damaged data fails with an error that wraps ErrCorrupt.
 package storage
 
 import (

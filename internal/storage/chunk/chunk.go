@@ -1,7 +1,3 @@
-// Package chunk is the format in which a replica's rows and records are exported.
-//
-// A chunk is a version byte, length-prefixed key and value pairs, and a CRC-32C of all
-// preceding bytes. A key starts with its key space. Keys ascend strictly over a whole export.
 package chunk
 
 import (

@@ -1,4 +1,3 @@
-// Package compression encodes the frames of the Raft log and of value files. A frame is a format byte and a block of that format.
 package compression
 
 import (

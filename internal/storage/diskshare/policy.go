@@ -1,8 +1,3 @@
-// Package diskshare decides how background work shares a disk with the Raft log. It has no clock and does no I/O.
-//
-// A throttled volume serves requests in the order of their arrival, so a log sync waits for every byte submitted before it.
-// The log therefore never waits for the policy, and background work has one piece in flight, sized to take targetDelay.
-// A class that lags gets a larger part of a saturated disk, and the log's writers see that as a longer sync.
 package diskshare
 
 import (

@@ -1,7 +1,3 @@
-// Package retainedlog stores each shard's storage.RetainedLog in append-only files of checksummed, compressed blocks.
-// A block has a copy of an entry, or a reference to it in a segment of the Raft log, which the store then keeps.
-//
-// A shard's list of files belongs to its event loop. Goroutines do the I/O: a shard's appends and deletions in order, and reads at any time.
 package retainedlog
 
 import (

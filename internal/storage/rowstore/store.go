@@ -1,9 +1,3 @@
-// Package rowstore keeps the rows and system records of all replicas of a node in one Pebble database.
-//
-// Writes collect in memory, where repeated writes of a row replace each other; the Raft log
-// makes them recoverable. A checkpoint sorts them into SSTables, which the database ingests.
-// Large values go to value files instead, and the tables point to them.
-// A replica that serves reads also has a row cache and an index of all its keys.
 package rowstore
 
 import (

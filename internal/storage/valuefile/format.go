@@ -1,7 +1,3 @@
-// Package valuefile keeps large row values outside the LSM tree, whose compactions then copy only pointers.
-//
-// A file is a sequence of checksummed, compressed blocks of keys and values. It only grows, and
-// its owner records the durable length, so whatever a crash leaves after that length is ignored.
 package valuefile
 
 import (

@@ -1,8 +1,3 @@
-// Package wal is the Raft log that all replicas of a node share.
-//
-// Event loops buffer records in their handles. One goroutine writes whatever all loops
-// have submitted as one checksummed batch, with one system call, to a preallocated
-// segment. This package reads the files only in Open and in the scrub. A retained log can keep one, and read its entries by Location.
 package wal
 
 import (
