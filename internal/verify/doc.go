@@ -12,7 +12,7 @@
 //  4. Package changefeed compares the records of feed consumers and of restores, if there are any, with the commits (P5).
 //  5. Package findings collects the records of the transactions in any finding.
 //
-// docs/verification.md describes the method and its assumptions.
+// docs/verification.md says how to use it.
 //
 // # Input
 //

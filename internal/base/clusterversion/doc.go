@@ -10,7 +10,7 @@
 // Each handshake passes both numbers on, and each packet the first. So a node with an old or empty disk has stored
 // State.Prepared before it receives a message of that version, also through a relay. spec/versions.pml models this.
 //
-// docs/wire-protocol.md says how to change a format.
+// docs/operations.md#upgrade has the steps of an upgrade.
 //
 // # Changing a format
 //

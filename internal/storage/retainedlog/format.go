@@ -17,7 +17,7 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/diskio"
 )
 
-// docs/storage.md describes this format. A file of another version has another suffix, and is deleted.
+// doc.go describes this format. A file of another version has another suffix, and is deleted.
 const (
 	fileNameFormat   = "%d-%016x-%016x-%x.log1"
 	blockHeaderBytes = 52

@@ -86,7 +86,7 @@ func (s sweep) finish(files []valuefile.Info, toleratedBytes int64, reader *valu
 	return retained, next, readError
 }
 
-// appendTo appends the stored form, which docs/storage.md describes.
+// appendTo appends the stored form, which package valuefile documents.
 func (s sweep) appendTo(buffer []byte) []byte {
 	var mode uint64
 	if s.usesLookups {

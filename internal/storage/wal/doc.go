@@ -30,7 +30,8 @@
 //
 // A summary has a state, loss, last and truncate record for every shard. One starts each segment, follows each write
 // within 0.5 s, and ends the log at shutdown. With over about 20 shards for each MiB of raft_log_mib, the interval
-// grows, up to about 6 s, and an empty batch follows the write instead. The 0.5 s under Damage grow likewise. Version 2
+// grows, up to about 6 s, and an empty batch follows the write instead. The 0.5 s in the damage rules of package storage
+// grow likewise. Version 2
 // lacks kind 8, and version 1 also 6 and 7.
 //
 // Batches follow the header without padding. One batch is one synchronous write of whole 4 KiB blocks, which rewrites

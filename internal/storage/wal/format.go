@@ -13,7 +13,7 @@ import (
 	"github.com/edgechase/edgechase/internal/storage/compression"
 )
 
-// docs/storage.md describes this format.
+// doc.go describes this format.
 const (
 	segmentMagic       = "ECRL"
 	formatVersion      = 3 // Version 2 lacks kindCompressed, and version 1 also kindLast and kindLoss.
