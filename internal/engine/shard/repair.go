@@ -34,8 +34,10 @@ func (s *Set) HandleLinkReset(peer model.NodeID) {
 		}
 	}
 	s.options.Router.ScheduleResetNotice(func() {
-		for t := range s.listTables {
-			s.options.Context.Send(peer, wire.RouteAllLoops, new(s.getLeaderInfo(t.env.shard)))
+		for _, r := range s.replicas {
+			if r != nil && (r.table != nil || r.opening != nil) { // The end of an opening is not announced.
+				s.options.Context.Send(peer, wire.RouteAllLoops, new(s.getLeaderInfo(r.id)))
+			}
 		}
 	})
 }
