@@ -64,6 +64,28 @@ So rerouting did not feed on itself there, and other load on the machine is the 
 - A path with a round trip of 1.2 s got a reset. The drop timeout now includes the round trip of the handshake.
 - The race detector aborts in the simulated tests with an internal assertion, so it runs only those with real sockets.
 
+## A line that caused elections
+
+`chaos --nodes 6 --replicas 5 --seed 44` lost a lock table when a cut left a line: a follower heard nothing for 543 ms. An earlier partition, the balancer and the detection of
+[blocked links](blocked-links.md) were suspected, but a line alone is enough. The 212 ms above are of the main lane without control connections.
+
+Heartbeats follow the routes, and only main connections decided those. Beside a control connection, a main one waits longer, so that a full link does not look cut. After a one-way cut,
+it even waits until the peer has stopped sending. One cut link hid that, because its control link takes any relay at once. A line needs converged routes.
+
+`TestHeartbeatsCrossALineBeforeTheElectionTimeout`, 80 runs with idle main connections. A delay of 400 ms can cause an election:
+
+| Change | Longest delay |
+|---|---|
+| None, at ae4a76d0 | 671 ms |
+| None, at c96dc44b | 653 ms |
+| A stalled control connection withdraws its hop from the routes | 399 ms |
+| Also: control frames on a new relayed path are repeated every tick | 325 ms, also with busy main connections |
+
+A shorter timeout of the main connection was rejected, because a full link would then repeat its queue through a relay.
+With `--faults cut-link` on real processes, one run each, the eighth line caused four elections before, and 18 lines caused none afterwards.
+
+Each recent late receipt still adds 50 ms to the detection, up to 150 ms. A line after two or three of them on one connection has no margin; that case was not run.
+
 ## Limits
 
 - A node that is not a neighbor sees a restart in 12 bits of the incarnation. Once in 4,096 restarts, its idle link resets only at the next frame.

@@ -46,6 +46,9 @@ func (c *connection) isWorking() bool {
 	return c != nil && !c.health.isStalled.Load() && !c.isClosed.Load()
 }
 
+// canRelay reports whether routes and the packets of other links may use c. It accepts a nil receiver.
+func (c *connection) canRelay() bool { return c.isWorking() && !c.health.isWithdrawn.Load() }
+
 // writePacket never blocks. A failure closes the connection.
 func (c *connection) writePacket(outgoing *packet) {
 	c.writeMutex.Lock()
@@ -156,7 +159,7 @@ func (t *Transport) receivePackets(source *connection) error {
 // forwardPacket passes on the packet of another node, or discards it, in which case that node retransmits it.
 func (t *Transport) forwardPacket(source *connection, received *packet) {
 	next := path{connection: t.findConnection(received.destination)}
-	if !next.connection.isWorking() {
+	if !next.connection.canRelay() {
 		next = t.routes.findPath(received.destination, uint32(received.source), t.findConnection(source.peer))
 	}
 	if next.connection != nil && received.lane == wire.LaneControl {

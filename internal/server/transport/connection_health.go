@@ -37,6 +37,8 @@ type connectionHealth struct {
 	isDelivering, hasPartialPacket atomic.Bool
 	isPeerBusy                     atomic.Bool
 	isStalled                      atomic.Bool
+	// isWithdrawn excludes a main connection from the routes, while its own link still uses it.
+	isWithdrawn atomic.Bool
 
 	// The remaining fields belong to the monitor goroutine. The previous counts are those of the last tick.
 	previousConfirmedCount, previousReadCount uint32
@@ -44,6 +46,7 @@ type connectionHealth struct {
 	lazyWaitTicks                             int   // precede stallTicks while only receipts of kindLazyFrames are outstanding
 	lossWaitTicks                             int   // precede stallTicks while the control connection gets receipts
 	receiptTick                               int64 // of the last receipt
+	stallStartTick                            int64 // the first that stallTicks has counted
 	silentTicks                               int   // since a receipt was last outstanding
 	roundTripTicks, lateReceiptCount          int
 }
@@ -110,6 +113,9 @@ func (h *connectionHealth) advanceTimeouts(tick int64, control *connectionHealth
 	case control != nil && tick-control.receiptTick <= rerouteTicks && h.lossWaitTicks < lossTicks && !h.isStalled.Load():
 		h.lossWaitTicks++
 	default:
+		if h.stallTicks == 0 {
+			h.stallStartTick = tick
+		}
 		h.stallTicks, h.silentTicks = h.stallTicks+1, 0
 		if h.stallTicks >= rerouteTicks+min(h.roundTripTicks+h.lateReceiptCount, maxToleranceTicks) {
 			h.isStalled.Store(true)
@@ -119,6 +125,11 @@ func (h *connectionHealth) advanceTimeouts(tick int64, control *connectionHealth
 		h.lateReceiptCount = max(h.lateReceiptCount-1, 0)
 	}
 	return isPeerBusy || isReaderBlocked
+}
+
+// sharesStall reports whether control has stalled, and the receipts of h, its main connection, ended at about the start of that stall.
+func (h *connectionHealth) sharesStall(tick int64, control *connectionHealth) bool {
+	return control.isStalled.Load() && h.receiptTick < control.stallStartTick+rerouteTicks && tick-h.receiptTick >= rerouteTicks-1
 }
 
 // takeDuePacket returns the kind of packet, if any, that this tick must write.

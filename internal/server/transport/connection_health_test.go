@@ -41,3 +41,28 @@ func TestMissingReceiptStallsAConnectionUnlessItsLinkIsOnlyFull(t *testing.T) {
 		})
 	}
 }
+
+func TestMainConnectionSharesAStallOfItsControlConnectionUntilItsNextReceipt(t *testing.T) {
+	var main, control connectionHealth
+	tick := int64(toleranceDecayTicks)
+	runTicks := func(count int) {
+		for range count {
+			tick++
+			main.recordRead(&packet{kind: kindFrames, receiptCount: main.confirmedCount.Load()})
+			main.advanceTimeouts(tick, &control)
+			main.takeDuePacket(false)
+			control.advanceTimeouts(tick, nil)
+		}
+	}
+	main.recordWrite(kindFrames)
+	control.recordWrite(kindFrames)
+	runTicks(rerouteTicks - 1)
+	require.False(t, main.sharesStall(tick, &control))
+	runTicks(1)
+	require.True(t, main.sharesStall(tick, &control))
+	require.False(t, main.isStalled.Load(), "a full link keeps its own frames")
+
+	main.recordRead(&packet{kind: kindReceipt, receiptCount: 1})
+	runTicks(lossTicks)
+	require.False(t, main.sharesStall(tick, &control))
+}

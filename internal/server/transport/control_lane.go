@@ -1,6 +1,9 @@
 package transport
 
-import "github.com/edgechase/edgechase/internal/engine/wire"
+import (
+	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
+)
 
 // The control lane has no routes of its own. Its packets follow the paths of the main lane, but cross each
 // hop on a second connection between the same two nodes, so they wait for no other bytes in a socket.
@@ -64,4 +67,19 @@ func (l *link) findControlHealth() *connectionHealth {
 		}
 	}
 	return nil
+}
+
+// updateWithdrawal excludes the main connection to peer from the routes once the control connection shows a cut. Heartbeats follow
+// the routes, and the main connection's own timeout, which must tolerate a full link, can exceed the election timeout.
+// A sparse backbone has no long detours, and its saturated nodes could not afford the additional advertisements.
+func (t *Transport) updateWithdrawal(peer model.NodeID, tick int64) {
+	main := t.findConnection(peer)
+	if main == nil {
+		return
+	}
+	control := t.getLink(peer, wire.LaneMain).findControlHealth()
+	isWithdrawn := t.peers.Load().isFullMesh && control != nil && main.health.sharesStall(tick, control)
+	if main.health.isWithdrawn.Swap(isWithdrawn) != isWithdrawn {
+		t.routes.requestUpdate()
+	}
 }

@@ -89,7 +89,9 @@
 // Lane 2 follows the routes of lane 0, but crosses each hop on a second connection, which relays use too. In a cluster
 // of up to 16 nodes, that opens with the hop's first control packet. In a larger one it opens at about 3 packets a
 // second, or when the first connection has a backlog. Until then the hop's lanes share one connection. A link whose
-// control connection stalls takes a path through another node. An idle control connection closes after 20 s.
+// control connection stalls takes a path through another node. Up to 16 nodes, that hop then leaves the routes until its
+// main connection gets a receipt, and control frames on a new relayed path are repeated every 50 ms until their first
+// acknowledgment. An idle control connection closes after 20 s.
 //
 // # Handshake
 //

@@ -1,8 +1,13 @@
 package transport
 
+import "github.com/edgechase/edgechase/internal/engine/wire"
+
 const (
 	// retransmissionTicks without an acknowledgment repeat the frames of a relayed link, on another path if there is one.
 	retransmissionTicks = 4
+	// pathSearchTicks replaces that for control frames on a new relayed path of a full mesh. Relays lose them until the routes
+	// have converged, and the receiver then discards all later heartbeats.
+	pathSearchTicks = 1
 	// directRetransmissionTicks is longer, because TCP loses nothing, and the connection detects its own failure.
 	directRetransmissionTicks = 20
 	// Each bytesPerExtraTick of the oldest frame add one tick, because a relay forwards only whole packets.
@@ -70,6 +75,9 @@ func (l *link) advanceTimeouts() {
 	if direct := l.direct.Load(); direct != nil && direct == l.path.connection {
 		retransmissionLimit = directRetransmissionTicks + direct.health.roundTripTicks
 		dropLimit += dropRoundTrips * direct.health.roundTripTicks
+	}
+	if l.lane == wire.LaneControl && l.isPathUnconfirmed && l.path.remainingHops > 0 && l.transport.peers.Load().isFullMesh {
+		retransmissionLimit = pathSearchTicks
 	}
 	if l.isLazy() && !l.isPathUnconfirmed && l.queue.getSize() > 0 {
 		retransmissionLimit += lazyTicks

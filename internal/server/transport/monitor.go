@@ -104,6 +104,7 @@ func (l *link) checkConnection(direct *connection, tick int64) (isBusy bool) {
 	if direct.isEdge.Load() && direct.isWorking() != wasWorking {
 		routes.requestUpdate()
 	}
+	l.transport.updateWithdrawal(l.peer, tick)
 	if l.isBackbone() || l.usage.unroutedTicks >= promotionTicks {
 		routes.addEdge(direct)
 	}

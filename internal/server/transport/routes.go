@@ -74,7 +74,7 @@ func (r *routeTable) removeEdge(removed *connection) {
 
 func (r *routeTable) listWorkingEdges(yield func(*connection) bool) {
 	for _, edge := range *r.edges.Load() {
-		if edge.isWorking() && !yield(edge) {
+		if edge.canRelay() && !yield(edge) {
 			return
 		}
 	}
