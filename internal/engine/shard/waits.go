@@ -179,16 +179,7 @@ func (m *waitManager) handleWithdrawal(withdrawal *wire.Withdrawal) {
 		m.replier.sendRefusal(withdrawal.Wait, withdrawal.Owner, withdrawal.Outcome)
 	case txn.State.phase == phaseWaiting:
 		wait := txn.Wait
-		m.detector.RunWhenUnpinned(txn.ID, func() {
-			if txn.State.owner != withdrawal.Owner { // A resume has come during the pin, and gets the wait's own reply.
-				m.replier.refuseWrongOwner(withdrawal.Wait, withdrawal.Owner, txn)
-			} else if txn.Wait == wait {
-				isOfEarlierOwner := withdrawal.Wait.Request > txn.State.request.number
-				if m.withdraw(txn, withdrawal.Outcome); isOfEarlierOwner { // The request that replaces it was lost.
-					m.replier.sendRefusal(withdrawal.Wait, withdrawal.Owner, withdrawal.Outcome)
-				}
-			}
-		})
+		m.detector.RunWhenUnpinned(txn.ID, func() { m.finishWithdrawal(txn, wait, withdrawal) })
 	case withdrawal.Wait.Request > txn.State.request.number:
 		// A later request than the one that failed here was lost or refused, and is not pending either.
 		m.replier.sendRefusal(withdrawal.Wait, withdrawal.Owner, withdrawal.Outcome)
@@ -196,6 +187,20 @@ func (m *waitManager) handleWithdrawal(withdrawal *wire.Withdrawal) {
 		m.replier.failRequest(txn, withdrawal.Outcome)
 	case txn.State.phase == phaseFailed:
 		m.replier.sendFailure(txn)
+	}
+}
+
+// finishWithdrawal runs once txn is not pinned. wait is the one that withdrawal has found.
+func (m *waitManager) finishWithdrawal(txn *transaction, wait *lockRequest, withdrawal *wire.Withdrawal) {
+	switch isOfEarlierOwner := withdrawal.Wait.Request > txn.State.request.number; {
+	case txn.State.owner != withdrawal.Owner: // A resume has come during the pin, and gets the wait's own reply.
+		m.replier.refuseWrongOwner(withdrawal.Wait, withdrawal.Owner, txn)
+	case txn.Wait == wait:
+		if m.withdraw(txn, withdrawal.Outcome); isOfEarlierOwner { // The request that replaces it was lost.
+			m.replier.sendRefusal(withdrawal.Wait, withdrawal.Owner, withdrawal.Outcome)
+		}
+	case isOfEarlierOwner: // The wait's own reply names that owner's request.
+		m.handleWithdrawal(withdrawal)
 	}
 }
 

@@ -131,3 +131,10 @@ func TestVictimGetsDeadlockAlthoughItsResolverFails(t *testing.T) {
 		})
 	})
 }
+
+// In this random run, a resumed owner cancels during the pin of its predecessor's wait, which then ends in an abort.
+// Any change of timing can remove that race from the seed.
+func TestCancelOfAResumedCallIsAnsweredAfterTheAbortOfItsEarlierWait(t *testing.T) {
+	t.Parallel()
+	require.Empty(t, Run(733000256, Options{}).Violations)
+}
