@@ -97,3 +97,9 @@ A sync's duration gives no mark: fewer transactions would not shorten it. Debt w
   It synced its Raft log 620 times, wrote or scrubbed 130 pieces, and had 30-40 journal commits, about six for each checkpoint.
 - With real credits, a 16 MiB/s disk was 82 to 94% used in runs at a load average near 70. An idle machine was not available.
 - No real cloud volume was measured. The caps charge a sync what [honest-workloads.md](honest-workloads.md) assumes, and charge no row reads.
+
+## The longest piece
+
+On a saturated disk, a longer piece collects more log bytes, which lengthen the next. Pieces reached 2 MB on a simulated disk of 4.7 MB/s. After another replica's crash, an election, the opening
+and a fence each waited for one, and a cycle took 2.06 s, in about one seed of 24. A piece now takes at most 160 ms at the speed of the last, and 48 seeds pass.
+A first bound of 200 ms estimated that speed from the permitted size instead of the written one, and changed nothing.

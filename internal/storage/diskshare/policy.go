@@ -33,6 +33,9 @@ const (
 	pieceLatency  = 250 * time.Microsecond
 	// targetDelay is the time that a piece may take beyond the fastest log sync.
 	targetDelay = 2 * time.Millisecond
+	// maxPieceDelay bounds it on a saturated disk, where a longer piece collects more log bytes, which lengthen the next.
+	// A failover that needs this disk waits for about four syncs.
+	maxPieceDelay = 160 * time.Millisecond
 	// activePeriod is how long a class counts as competing after its last piece.
 	activePeriod = 100 * time.Millisecond
 
@@ -214,7 +217,8 @@ func (p *Policy) resizePieces(byteCount float64, delay time.Duration, totalWeigh
 	}
 	maxBytes := maxPieceBytes * max(float64(p.GetLatency())/float64(pieceLatency), 1)
 	// One large log write must not make the next piece as large.
-	next = max(min(next, maxBytes), min(totalWeight*float64(p.logBytes), 2*size), MinPieceBytes)
+	shareBytes := min(totalWeight*float64(p.logBytes), 2*size, (byteCount+float64(p.logBytes))*float64(maxPieceDelay)/float64(max(delay, 1)))
+	next = max(min(next, maxBytes), shareBytes, MinPieceBytes)
 	p.extraPieceBytes = next - MinPieceBytes
 }
 
