@@ -24,7 +24,7 @@ No run lost a commit or gave a wrong row. Three runs of `chaos --overlap` added 
 | A promoted learner with the only log never campaigned if it still named its leader. | It uses the committed membership once that leader is silent. | |
 | Found by another check: a node that had missed its removal deleted the last copy on the word of another former member. | It stops, passes the membership on, and deletes its data only for a log that has committed that. | Ignoring the word lets old disks serve. A seal would outlast a later addition of the node, and pass nothing on. |
 
-**[Fixed later](starved-machines.md#a-link-of-1-mbits).** At 1 Mbit/s with one queue for all lanes, 11 of 40 seeds end a transaction as `LOCK_LOST`. The leader hears no heartbeat response for 700 ms, and steps down before its lock table has moved.
+**[Fixed later](starved-machines.md#a-link-of-1-mbits) in the simulator, but not with real TCP.** At 1 Mbit/s with one queue for all lanes, 11 of 40 seeds end a transaction as `LOCK_LOST`. The leader hears no heartbeat response for 700 ms, and steps down before its lock table has moved.
 That is a partition to all who observe it. A longer timeout would delay every failover.
 
 ## Random faults that find a missing relay

@@ -12,7 +12,7 @@ const (
 	NoPromise                 Bug = "no-promise"                  // liveness: a prepare stops the resolved timestamp until it ends
 
 	SingleIndex        Bug = "single-index"         // P5: a cursor omits the entries of the open prepares
-	RestartAfterCut    Bug = "restart-after-cut"    // P5: a cursor before the seal forgets which transactions the snapshot includes
+	RestartAfterCut    Bug = "restart-after-cut"    // liveness: a cursor forgets that it is before the seal, and is refused
 	ReplayIncluded     Bug = "replay-included"      // P5: a commit between the cut and the seal is both in the snapshot and in the feed
 	UncorrectedSum     Bug = "uncorrected-sum"      // P5: a sum before the seal lacks the included deltas that follow it
 	ResolvePastPrepare Bug = "resolve-past-prepare" // P5: the resolved timestamp ignores the open prepares

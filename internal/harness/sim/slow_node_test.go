@@ -112,6 +112,7 @@ func TestSharedNoiseMovesNoLeader(t *testing.T) {
 		balancerMoveCount += l.engine.Balancer().GetMoveCount()
 	}
 	require.EqualValues(t, balancerMoveCount, traffic.sumReplicationStats().HandoversStarted, "a node was taken for slow")
+	require.LessOrEqual(t, balancerMoveCount, uint64(1))
 	knownissue.ExpectIntermittentFailure(t, "The backlog of one pause counts as the overload of a busy loop", func(t require.TestingT) {
 		require.Zero(t, balancerMoveCount)
 	})

@@ -9,7 +9,6 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // startStarvedShard returns the voters of shard 0, its leader first. They all have so much steal time that the leader has no better target.
@@ -76,5 +75,5 @@ func TestScaleCaseKeepsAllPromisesOnStarvedMachines(t *testing.T) {
 	scale.Faults, scale.MaxStealPercent, scale.MaxStallMilliseconds = "power-loss,partition", maxMeasuredStealPercent, 400
 	result := RunScale(scale, Options{}, nil)
 	require.Positive(t, result.Report.DeadlockAborts)
-	knownissue.ExpectIntermittentFailure(t, "Very large bursts, saturated hosts, or 900 nodes", func(t require.TestingT) { require.NoError(t, result.Err()) })
+	require.NoError(t, result.Err())
 }

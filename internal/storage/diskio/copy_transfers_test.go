@@ -68,6 +68,7 @@ func makeRead(t *testing.T, file vfs.File, byteCount int) func() {
 	}
 }
 
+// The pacer raises its rate until requests wait for LateDelay, and lowers it only a period later, so their delay oscillates across that value.
 func TestCopyReadsTakeWhatMissesLeave(t *testing.T) {
 	for name, caps := range volumes {
 		for missRate, minRate := range map[int]float64{0: 0.95 * volumeBytes, 1000: 0.8 * volumeBytes, 2800: 0.7 * 200 * operationBytes} {
