@@ -45,6 +45,7 @@ and a feed's few percent can start that earlier. This was not isolated.
   recent ranges (`rangeCache`) removed most of it. A consumer of one shard still reads a frame for each such entry.
 - **A lagging member stopped the recording of ranges,** and 12% of the entries were copied. It now continues.
 - **A file for each segment** took 5% of the CPU time with 100 KB rows, in syncs. Sizing files by the configured limit instead cost a stopped consumer only 7-9%, but lost the newest entries when the limit fell. A file now spans an eighth of the kept segments, and at least three.
+- **A quiet shard's newest entries expired at once.** Its append also had entries that had waited in memory, and the file expired with their segment. An entry is now copied if its segment is older than an eighth of the limit.
 - **Catch-ups starved each other,** with copies too. A scan whose first change exceeded its page gave up its disk slot, and its next page, which only waited for the disk, forgot that size. Under the race detector, 20 consumers then read 0 to 11 of 13 rows in 30 s.
   The scan now keeps both, and that test takes 23 s with its setup.
 

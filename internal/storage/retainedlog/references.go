@@ -56,7 +56,11 @@ func (l *shardLog) planReferences(entries storage.LogRange, lastFirstSegment uin
 	pool := &l.store.segments
 	locations, newestSequence := pool.raftLog.TakeLocations(l.shard, entries)
 	firstNumber := pool.firstNumber.Load()
-	locations = slices.DeleteFunc(locations, func(location wal.Location) bool { return location.Sequence+pool.numberOffset < firstNumber })
+	// An entry that has waited in memory is copied: the later entries of the file would expire with its segment.
+	maxAgeCount := uint64(max(pool.getLimitBytes()/(filesPerLog*wal.MaxSegmentBytes), minSpanCount))
+	locations = slices.DeleteFunc(locations, func(location wal.Location) bool {
+		return location.Sequence+pool.numberOffset < firstNumber || location.Sequence+maxAgeCount < newestSequence
+	})
 	if len(locations) > 0 {
 		firstSegment = locations[0].Sequence + pool.numberOffset
 	}

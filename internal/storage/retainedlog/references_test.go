@@ -216,3 +216,25 @@ func TestBlockHasReferencesIntoSharedFramesBetweenCopies(t *testing.T) {
 	_, recovered := l.handle.Recover(testShard)
 	require.Equal(t, entries, recovered)
 }
+
+// A quiet shard appends an entry that has waited in memory together with a recent one.
+func TestRecentEntryDoesNotExpireWithTheSegmentOfAnOldOne(t *testing.T) {
+	const quietShard = testShard + 1
+	l := openReferringLog(t)
+	quiet := l.store.NewHandle(l.loop.Post).OpenRetainedLog(quietShard)
+	l.ComputeShare(minLimitBytes)
+	quiet.AllowReferences(true)
+	l.syncEntries(quietShard, makeEntry(1))
+	l.writeEntries(0, 100)
+	l.syncEntries(quietShard, makeEntry(2))
+	l.loop.AwaitCallback(func(done func()) {
+		entries := storage.LogRange{Base: makePosition(0), Entries: []raftpb.Entry{makeEntry(1), makeEntry(2)}}
+		quiet.Append(testHistory, entries, func(err error) { require.NoError(t, err); done() })
+	})
+
+	const limitBytes = 10 << 20
+	l.ComputeShare(limitBytes)
+	l.waitForSegmentBytes(limitBytes)
+	require.Less(t, l.FindBaseIndex(math.MaxInt64), uint64(90), "the busy shard keeps entries that precede entry 2 of the quiet one")
+	require.Less(t, quiet.FindBaseIndex(math.MaxInt64), uint64(2))
+}
