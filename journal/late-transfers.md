@@ -99,3 +99,32 @@ A third of the delayed transfers waited for their leader's own credit, a third h
 | A starved follower's lag stops some shards, whose commits then fill all slots of their loops | While it lagged by 1 s, two healthy nodes held 2,000 and 3,600 transfers at a load under 60% | Such commits give up their slots, and only first calls on those shards wait |
 | A starved leader's own windows shrink, which is no overload of its loops | It kept five leaders for 2 s at 55-63% steal time, and committed 200 a second | Count that delay as an overload while steal time is high |
 | Three machines slowed down within 3 s | Each shed its leaders in about 1 s, partly to the next of them | |
+
+## Twelve and 24 machines
+
+Each column is one run on its own machines, with the [method of the earlier runs](latency-between-machines.md), after 20 s of another load. The windows of all generators are added.
+`verify` passed both with nothing unverified, in 200 s each, and the final reads matched. **Neither rate is sustained.**
+
+| | 12 x 8, 7a8af930 | 24 x 8, a03411b8 |
+|---|---|---|
+| Offered, a second | 120,000 | 220,000 |
+| Fault | One node killed at 330 s | |
+| Limit: the last arrival | 600 s | 300 s |
+| Ended: half; 90%; all | 301; 541; 603 s | 151; 272; 304 s |
+| Committed | All 72,003,420 | All 65,999,037 |
+| Transfer: p50; p99, by generator | 0.05-0.06; 0.20-0.22 s | 0.07-0.11; 0.32-**1.7 s** |
+| Windows with over 1% of late transfers; the worst | **1 of 60;** 1.3% | **7 of 30;** 7.4% |
+| Chain: p50; p99; late windows | 7.8; 12.4-12.8 s; none | 5.9-6.4; 14.3-**17.4 s; 12** |
+| Backlogs that `bench` reports as growing | Chains by 8-11%, after the kill; some queues and rebookings | Chains by up to 77%; some queues and rebookings |
+| Commit call: p50; p99, ms | 25; 104 | 43; 164 |
+| Cycles of 2-6 members: p50; p99; longest, ms | 27; 91; 780 | 41; 144; 997 |
+| Median server until the 90%: computing; kernel; disk; idle; stolen | 38; 28; 3; 27; 3% | 30; 27; 2; 30; 10% |
+| Its event loops are busy; a log sync is open | 53%; 42% | 37%; 45% |
+| The most stolen from one server | 12% | 35% |
+| Per commit: process CPU; written | 367 µs; 7.6 KB | 336 µs; 8.2 KB |
+| Leader moves and elections, a second | 4.5 | 7.3 |
+| Attempts that ended as `LOCK_LOST` | 62 | 0 |
+| Why the last were last | Chains, and holders that sleep | The same |
+
+The twelve machines had less steal time than those of the 170 s above, so their gain is not all the code's. On the 24, the worst windows belonged to single generators: after the first window, three had one with 17 to 50% late, and two had none over 1%.
+Their own machines are the probable cause; those were not sampled.

@@ -35,7 +35,9 @@ func TestLateScrubOfASaturatedDiskCoversATerabyteInAWeek(t *testing.T) {
 					assert.NoError(t, request())
 				}
 			}
-			go repeat(func() error { return scheduler.RunLogSync(128<<10, func() error { return nil }) })
+			syncLog := func() error { return scheduler.RunLogSync(128<<10, func() error { return nil }) }
+			require.NoError(t, syncLog()) // Delays count from the fastest log sync, so one must precede the load.
+			go repeat(syncLog)
 			go repeat(func() error {
 				return scheduler.RunPiece(nil, diskshare.Checkpoint, func() (int, error) { return scheduler.GetPieceBytes(diskshare.Checkpoint), nil })
 			})
