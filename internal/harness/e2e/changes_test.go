@@ -237,8 +237,10 @@ func TestStoppedConsumerExpiresInsteadOfFillingTheDisk(t *testing.T) {
 	defer stop()
 	_, err, _ := next()
 	require.NoError(t, err)
+	f.waitForStats(t, func(stats *engine.Stats) bool { return stats.ChangeStreams == 1 })
 	f.putLargeRows(t, 100)
-	f.waitForStats(t, func(stats *engine.Stats) bool { return stats.ChangeStreams == 1 && stats.Feed.SentChanges < 20 })
+	// The stream may have ended: if the writes outrun it, its cursor expires before its window is full.
+	f.waitForStats(t, func(stats *engine.Stats) bool { return stats.ChangeStreams <= 1 && stats.Feed.SentChanges < 20 })
 	for _, node := range f.ListNodeIDs() {
 		require.Eventually(t, func() bool {
 			status, err := f.admin.GetNodeStatus(t.Context(), node)
