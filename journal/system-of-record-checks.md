@@ -23,7 +23,7 @@
 
 - **Seed 42** had `--changes` beside `scanbench`, which writes no history. `verify` reported 99,986 of its changes as unverified and 24,564 as violations of P5, probably those whose event logs an empty or old disk had lost.
   It printed no other finding. With only partitions and pauses (seed 45), the same combination had no violation. So `--changes` cannot share a cluster with another writer.
-- **Seed 44** had no feed. A `cut-link` that left all six nodes in a line caused one election, after 543 ms of silence, and with it a violation of P9. A one-way partition had ended 3.4 s earlier. It is not diagnosed.
+- **Seed 44** had no feed. A `cut-link` that left all six nodes in a line caused one election, after 543 ms of silence, and with it a violation of P9. A one-way partition had ended 3.4 s earlier. Its cause, slow routes of heartbeats, is [fixed](backbone.md).
 
 ## Timings that were missing
 

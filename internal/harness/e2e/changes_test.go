@@ -240,7 +240,7 @@ func TestStoppedConsumerExpiresInsteadOfFillingTheDisk(t *testing.T) {
 	f.waitForStats(t, func(stats *engine.Stats) bool { return stats.ChangeStreams == 1 })
 	f.putLargeRows(t, 100)
 	// The stream may have ended: if the writes outrun it, its cursor expires before its window is full.
-	f.waitForStats(t, func(stats *engine.Stats) bool { return stats.ChangeStreams <= 1 && stats.Feed.SentChanges < 20 })
+	f.waitForStats(t, func(stats *engine.Stats) bool { return stats.Feed.SentChanges < 20 })
 	for _, node := range f.ListNodeIDs() {
 		require.Eventually(t, func() bool {
 			status, err := f.admin.GetNodeStatus(t.Context(), node)

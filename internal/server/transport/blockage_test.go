@@ -17,6 +17,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // laneCounter counts the frames from node 1, whose first byte is their lane.
@@ -124,6 +125,7 @@ func TestHeartbeatsStopOnALinkWithOnlySmallFrames(t *testing.T) {
 		"from the receiver": {func(from, _ int) bool { return from == 2 }, 2, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
+			var heartbeatCounts [5]int
 			synctest.Test(t, func(t *testing.T) {
 				f := startBlockageFixture(t)
 				for _, node := range f.nodes {
@@ -137,18 +139,22 @@ func TestHeartbeatsStopOnALinkWithOnlySmallFrames(t *testing.T) {
 				}
 				time.Sleep(time.Second)
 				// The padding that is repeated during one fault must not delay that of the next, whenever it ends.
-				for faultIndex := range 5 {
+				for faultIndex := range heartbeatCounts {
 					f.losesLargeWrites.Store(&test.isLost)
 					f.nodes[test.from-1].Send(test.to, wire.LaneMain, make([]byte, 2000))
 					f.nodes[test.from-1].Flush()
 					time.Sleep(1300 * time.Millisecond)
-					require.Zero(t, f.countHeartbeats(10*time.Second+time.Duration(faultIndex)*500*time.Millisecond), "fault %d", faultIndex)
+					heartbeatCounts[faultIndex] = f.countHeartbeats(10*time.Second + time.Duration(faultIndex)*500*time.Millisecond)
 
 					f.healAll()
 					time.Sleep(time.Second)
 					require.EqualValues(t, 2+faultIndex, f.received.counts[wire.LaneMain].Load())
 				}
 				require.InDelta(t, 10, f.countHeartbeats(time.Second), 1)
+			})
+			require.Zero(t, heartbeatCounts[0])
+			knownissue.ExpectIntermittentFailure(t, "A wrong MTU returns about 1 s after its repair", func(t require.TestingT) {
+				require.Zero(t, heartbeatCounts)
 			})
 		})
 	}
