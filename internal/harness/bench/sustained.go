@@ -17,8 +17,6 @@ const (
 	slowLatencyLimit = 15 * time.Second
 	// maxBacklogGrowthSeconds of a stream's arrivals allow for the noise of its backlog.
 	maxBacklogGrowthSeconds = 0.1
-	// baselineDivisor lets the waits of a long run reach their steady length, which may be up to slowLatencyLimit.
-	baselineDivisor = 10
 )
 
 // Sustained tells whether the cluster kept up with an open-loop load.
@@ -107,27 +105,53 @@ func isExempt(second int, faultTimes []time.Duration) bool {
 	})
 }
 
-// checkBacklog returns an empty string unless the median backlog of the last window of scheduledSeconds exceeds the peak of the first window.
-// In a longer run, that window ends with its first tenth.
-// The backlog is the transactions that were due and had not ended, wherever they waited.
+// checkBacklog returns an empty string unless the backlog grows: the transactions that were due and had not ended, wherever they waited.
+// Fewer machines have longer waits, so a fault begins a new period if two windows precede and follow it.
 func (t *streamTimeline) checkBacklog(scheduledSeconds int, faultTimes []time.Duration) string {
-	var backlogs []uint64
+	const minPeriodSeconds = 2 * windowSeconds
+	periods := [][]uint64{nil}
 	var arrivalCount, endCount uint64
 	for second := 1; second <= scheduledSeconds; second++ {
 		arrivalCount, endCount = arrivalCount+t.arrivals.getCount(second), endCount+t.ends.getCount(second)
-		if !isExempt(second, faultTimes) {
-			backlogs = append(backlogs, arrivalCount-min(endCount, arrivalCount))
+		if last := len(periods) - 1; !isExempt(second, faultTimes) {
+			periods[last] = append(periods[last], arrivalCount-min(endCount, arrivalCount))
+		} else if len(periods[last]) >= minPeriodSeconds {
+			periods = append(periods, nil)
 		}
 	}
+	if last := len(periods) - 1; last > 0 && len(periods[last]) < minPeriodSeconds {
+		periods = append(periods[:last-1], slices.Concat(periods[last-1:]...))
+	}
+	tolerance := uint64(max(maxBacklogGrowthSeconds*float64(arrivalCount)/float64(scheduledSeconds), 1))
+	for _, backlogs := range periods {
+		if first, last := findBacklogGrowth(backlogs, tolerance); last > 0 {
+			return fmt.Sprintf("the backlog grew from %d to %d", first, last)
+		}
+	}
+	return ""
+}
+
+// findBacklogGrowth compares medians of late windows with peaks of early ones, and returns zeros unless they differ by over tolerance.
+// It finds a trend by three quarters of the windows of the first and the last third, and a late rise by the last window alone.
+func findBacklogGrowth(backlogs []uint64, tolerance uint64) (first, last uint64) {
 	if len(backlogs) <= windowSeconds {
-		return ""
+		return 0, 0
 	}
-	baselineEnd := max(windowSeconds, len(backlogs)/baselineDivisor)
-	first, last := slices.Max(backlogs[baselineEnd-windowSeconds:baselineEnd]), findMedian(backlogs[len(backlogs)-windowSeconds:])
-	if float64(last) <= float64(first)+max(maxBacklogGrowthSeconds*float64(arrivalCount)/float64(scheduledSeconds), 1) {
-		return ""
+	var peaks, medians []uint64
+	windowCount := max(len(backlogs)/windowSeconds/3, 1)
+	for index := range windowCount {
+		peaks = append(peaks, slices.Max(backlogs[index*windowSeconds:][:windowSeconds]))
+		medians = append(medians, findMedian(slices.Clone(backlogs[len(backlogs)-(index+1)*windowSeconds:][:windowSeconds])))
 	}
-	return fmt.Sprintf("the backlog grew from %d to %d", first, last)
+	if first, last = slices.Max(backlogs[:max(len(backlogs)*2/3, windowSeconds)]), medians[0]; last > first+tolerance {
+		return first, last
+	}
+	slices.Sort(peaks)
+	slices.Sort(medians)
+	if first, last = peaks[windowCount-1-windowCount/4], medians[windowCount/4]; last > first+tolerance {
+		return first, last
+	}
+	return 0, 0
 }
 
 // evaluateSustained returns nil for a closed loop, and for a run that is too short for two windows.

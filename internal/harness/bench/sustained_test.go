@@ -78,3 +78,35 @@ func TestBacklogOfALongRunMayTakeItsFirstTenthToBecomeSteady(t *testing.T) {
 	require.Contains(t, checkBacklog(500*time.Millisecond, 0), "the backlog grew")
 	require.Contains(t, checkBacklog(500*time.Millisecond, 2*time.Second), "the backlog grew", "an early peak must not hide the growth")
 }
+
+func TestBacklogGrowsOnlyByATrendOrALateRise(t *testing.T) {
+	const duration, interval, faultTime = 10 * time.Minute, 10 * time.Millisecond, 330 * time.Second
+	stepAtFault := func(arrival time.Duration) time.Duration { return min(arrival/faultTime, 1) * time.Second }
+	growFrom := func(start, divisor time.Duration) func(time.Duration) time.Duration {
+		return func(arrival time.Duration) time.Duration { return max(arrival-start, 0) / divisor }
+	}
+	for name, test := range map[string]struct {
+		getAddedLatency func(arrival time.Duration) time.Duration
+		faultTimes      []time.Duration
+		isGrowing       bool
+	}{
+		"step at a fault":         {stepAtFault, []time.Duration{faultTime}, false},
+		"step without a fault":    {stepAtFault, nil, true},
+		"growth after a fault":    {growFrom(faultTime, 500), []time.Duration{faultTime}, true},
+		"growth before a fault":   {growFrom(0, 500), []time.Duration{duration - 40*time.Second}, true},
+		"growth in the last 30 s": {growFrom(duration-30*time.Second, 50), nil, true},
+		"step at a late fault": {
+			func(arrival time.Duration) time.Duration { return arrival / (duration - 25*time.Second) * time.Second }, []time.Duration{duration - 25*time.Second}, true,
+		},
+		"oscillation that ends at its peak": {func(arrival time.Duration) time.Duration { return arrival % (100 * time.Second) / 100 }, nil, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var timeline streamTimeline
+			for arrival := time.Duration(0); arrival < duration; arrival += interval {
+				timeline.addTransaction(&trace.Transaction{Start: arrival}, model.OutcomeCommitted, (arrival + 7*time.Second + test.getAddedLatency(arrival)).Microseconds())
+			}
+			reason := timeline.checkBacklog(int(duration/time.Second), test.faultTimes)
+			require.Equal(t, test.isGrowing, reason != "", reason)
+		})
+	}
+}
