@@ -83,5 +83,5 @@ All at 44578002 unless stated, on the busy host. [performance.md](../docs/perfor
 | The scrub continues across restarts, and covers 1 TB a week | `TestScrubContinuesAfterARestartAndBeginsWithDamagedFiles`. A new test showed **1.5 MB/s** of the needed 1.66 on a saturated disk with time slices; a larger burst gives 2.8. | Since that fix |
 | Known issues of value files | The three on space have passing tests. That of the third release's marker remains, because its bytes cannot be recognized. | All but that |
 | Data and backups of every release | The tests of formats 1, 2, 3, 5 and 6, and of three releases' backups. 100,000 rows of 0fdc673b had one checksum in its backup, after the upgrade, and after a restore. | Yes |
-| The manual sizes machines | [Sizing](../docs/operations.md#sizing-machines) | Yes |
+| The manual sizes machines | [Sizing](../docs/sizing.md) | Yes |
 | Sustained on separate machines | See [that entry](data-beyond-memory-on-machines.md) | No |

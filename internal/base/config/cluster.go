@@ -25,7 +25,7 @@ type Cluster struct {
 	// ShardCount is required: 1 to 4,096.
 	ShardCount int `yaml:"shards"`
 	// Replicas is the number of replicas of each shard: by default 3, or one per node in a smaller cluster; or 5. "cluster rebalance"
-	// applies a change. See docs/operations.md#five-replicas.
+	// applies a change. See docs/deployment.md#five-replicas.
 	//
 	// 0 selects the default; see GetReplicationFactor.
 	Replicas int `yaml:"replicas,omitempty"`
@@ -40,7 +40,7 @@ type Cluster struct {
 	InitialZones []string `yaml:"initial_zones,omitempty,flow"`
 	Nodes        []Node   `yaml:"nodes"`
 	// Revision counts the changes to nodes. A node accepts only a list with a higher revision from an operator. The cluster commands
-	// maintain it; see docs/operations.md#the-node-list.
+	// maintain it; see docs/configuration.md#the-node-list.
 	Revision uint64 `yaml:"revision,omitempty"`
 	// HighestNodeID is the highest ID ever used. It keeps the ID of a removed node from being assigned again.
 	HighestNodeID model.NodeID `yaml:"highest_node_id,omitempty"`
@@ -69,7 +69,7 @@ type Node struct {
 	// ListenHost is the host to bind instead of those of the three addresses, such as 0.0.0.0 behind NAT.
 	ListenHost string `yaml:"listen_host,omitempty"`
 	// Zone names the nodes that can fail together, in the syntax of cluster_id. Set it on all nodes or on none. A shard's replicas go
-	// to different zones; see docs/operations.md#zones.
+	// to different zones; see docs/deployment.md#zones.
 	Zone string `yaml:"zone,omitempty"`
 	// IsDrained excludes the node when replicas are rebalanced. "cluster drain" sets it.
 	IsDrained bool `yaml:"drained,omitempty"`
