@@ -19,7 +19,7 @@ trap 'rm -rf "$staging_directory"' EXIT
 
 CGO_ENABLED=0 go build -trimpath -pgo=cmd/edgechase/release.pgo -ldflags "-w -X $(go list -m)/internal/base/version.release=$version" \
 	-o "$staging_directory/$name/edgechase" ./cmd/edgechase
-git ls-files -z LICENSE README.md deploy docs 'api/*.proto' | xargs -0 cp --parents -t "$staging_directory/$name"
+git ls-files -z LICENSE README.md CHANGELOG.md deploy docs 'api/*.proto' | xargs -0 cp --parents -t "$staging_directory/$name"
 
 mkdir -p "$output_directory"
 cd "$output_directory"

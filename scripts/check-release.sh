@@ -22,6 +22,7 @@ extract_archive() {
 	sha256sum --check "$archive.sha256"
 	tar -xzf "$archive" --strip-components=1
 	test -f deploy/edgechase.service
+	test -f CHANGELOG.md
 	./edgechase version | grep '^edgechase v0.0.0-check '
 }
 
