@@ -11,7 +11,11 @@ import (
 	"github.com/edgechase/edgechase/client"
 )
 
-const defaultLabel = "shell"
+const (
+	defaultLabel = "shell"
+	// txnClass replaces the default class, which would show the names of internal functions in reports.
+	txnClass = "shell"
+)
 
 var errNoTransaction = fmt.Errorf("%w: no transaction is open", ErrInvalidCommand)
 
@@ -70,7 +74,7 @@ func (s *Shell) runBegin(_ context.Context, arguments []string) error {
 	if s.txn != nil && s.txn.Err() == nil {
 		return fmt.Errorf("%w: a transaction is already open", ErrInvalidCommand)
 	}
-	options := client.TxnOptions{Label: defaultLabel}
+	options := client.TxnOptions{Label: defaultLabel, Class: txnClass}
 	if len(arguments) > 0 {
 		options.Label = arguments[0]
 	}
@@ -178,7 +182,7 @@ func (s *Shell) runInTransaction(ctx context.Context, body func(*client.Txn) err
 	if s.txn != nil {
 		return body(s.txn)
 	}
-	return s.store.RunTransaction(ctx, client.TxnOptions{Label: defaultLabel, MaxAttempts: 1}, body)
+	return s.store.RunTransaction(ctx, client.TxnOptions{Label: defaultLabel, Class: txnClass, MaxAttempts: 1}, body)
 }
 
 func (s *Shell) printRows(ctx context.Context, keys []string, read func(*client.Txn) ([]client.Row, error)) error {

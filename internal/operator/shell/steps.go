@@ -18,7 +18,7 @@ func (s *Shell) runPipeline(context.Context, []string) error {
 	case s.isPipelining:
 		return fmt.Errorf("%w: a pipeline is already open", ErrInvalidCommand)
 	case s.txn == nil:
-		s.txn = s.store.Begin(client.TxnOptions{Label: defaultLabel})
+		s.txn = s.store.Begin(client.TxnOptions{Label: defaultLabel, Class: txnClass})
 	}
 	s.isPipelining = true
 	return s.reportSuccess("OK", nil)
