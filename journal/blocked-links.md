@@ -55,3 +55,16 @@ Two cases remain. A leader that has extended its *lease* is replaced that much l
 
 **Padding on 360 servers.** After a heal, 14 links to saturated nodes counted as blocked. Each node with a late link also padded every peer that had ever had a control frame, and a late answer made that peer do the same.
 That is up to 7 MB per node in 2 s, by arithmetic. Above 16 nodes only links with frequent control frames are now padded: 1 instead of 15 in a test with 40 nodes. The effect on those machines is not measured.
+
+## A fault that returns
+
+A wrong MTU that returned 1 s after its repair went undetected for over 12 s, in a third of the runs of a test with simulated sockets. Traces of the padding showed three causes:
+
+| Cause | Correction |
+|---|---|
+| The rate limit of 2 s discarded requests, and a link's sender made its own only in the first 400 ms. One exchange at the moment of the repair thus cancelled all padding of the next fault. | Both ends request padding with every query that shows no progress. One limit of 500 ms replaces the two of 2 s. |
+| The request for the peer's padding was itself a large frame. It was 110 ms late when the fault had stalled its connection, in 2 to 16 of 100 runs. | It is a small packet on the control path. |
+| Padding made the first query due, and that query ended a working detour. With a fault between two nodes, each direction could stall the other again. | A detour ends only when a report shows that the frames have not arrived. |
+
+A second rate limit for blocked links (197831c5) had only moved the window: a fault of 400 ms with a repair of 140 or 250 ms failed in all four directions.
+The price of the single limit is up to 40 KB/s on each link with heartbeats, while another link of that node makes no progress.

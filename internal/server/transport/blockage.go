@@ -37,8 +37,8 @@ type blockage struct {
 	hasBaseline          bool
 	remainingDetourTicks int
 
-	// reportedBytes is readBytes in the last report to the peer.
-	reportedBytes uint64
+	// sentReportBytes and receivedReportBytes are the counts in the last report to the peer and from it.
+	sentReportBytes, receivedReportBytes uint64
 
 	// readBytes counts the input of this node's direct connections of the link. Backpressure raises it too.
 	readBytes atomic.Uint64
@@ -73,9 +73,6 @@ func (l *link) checkBlockage() {
 	firstQueryTick := 2 * queryTicks
 	if l.isLazy() {
 		firstQueryTick += lazyTicks
-	}
-	if state.waitTicks == firstQueryTick { // The detour may be what has failed.
-		state.remainingDetourTicks = 0
 	}
 	isDue, query := state.waitTicks >= firstQueryTick && state.waitTicks%queryTicks == 0, l.makePacket(kindProgressQuery)
 	query.sequence = l.queue.start.previousSequence + 1
@@ -113,14 +110,15 @@ func (l *link) sendOnControlPath(outgoing *packet) {
 
 // receiveProgressPacket does not wait for deliveryMutex, so backpressure on the main link does not delay the control lane.
 func (l *link) receiveProgressPacket(source *connection, received *packet) {
+	defer l.flushQueue() // sends padding, and follows the start or the end of a detour
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	switch {
 	case !l.hasCurrentIncarnations(received):
+	case received.kind == kindPaddingRequest:
+		l.pushPadding()
 	case received.kind != kindProgressReport:
-		padding := &l.transport.firstPadding
 		if received.kind == kindBlockedQuery {
-			padding = &l.transport.repeatedPadding
 			l.reportBlockage()
 		}
 		if l.deliveryMutex.TryLock() {
@@ -130,10 +128,10 @@ func (l *link) receiveProgressPacket(source *connection, received *packet) {
 		}
 		report := l.makePacket(kindProgressReport)
 		report.lane, report.sequence = wire.LaneControl, l.blockage.readBytes.Load()
-		if report.sequence == l.blockage.reportedBytes && received.sequence > l.receivedSequence {
-			padding.isSet.Store(true)
+		if report.sequence == l.blockage.sentReportBytes && received.sequence > l.receivedSequence {
+			l.transport.padding.isRequested.Store(true)
 		}
-		l.blockage.reportedBytes = report.sequence
+		l.blockage.sentReportBytes = report.sequence
 		l.transport.getLink(l.peer, wire.LaneControl).packetCount.Add(1)
 		sendReply(source, report)
 	case !l.applyAcknowledgment(received.acknowledged):
@@ -144,13 +142,19 @@ func (l *link) receiveProgressPacket(source *connection, received *packet) {
 func (l *link) recordReport(readBytes uint64) {
 	state := &l.blockage
 	followsSilence := state.silentTicks > 3*queryTicks
-	if state.silentTicks = 0; state.isBlocked.Load() || l.queue.getSize() == 0 {
+	if state.silentTicks = 0; l.queue.getSize() == 0 {
 		return
 	}
+	if state.hasBaseline && !followsSilence && readBytes == state.receivedReportBytes {
+		l.transport.padding.isRequested.Store(true)
+	}
+	state.receivedReportBytes = readBytes
 	switch {
+	case state.isBlocked.Load():
 	case !state.hasBaseline || followsSilence:
 		// A peer that has just woken from a pause answers old queries before it has read the frames.
 		state.progressBytes, state.hasBaseline, state.waitTicks = readBytes, true, min(state.waitTicks, blockTicks/4)
+		state.remainingDetourTicks = 0 // The detour may be what has failed.
 	case readBytes >= state.progressBytes+minProgressBytes:
 		state.progressBytes, state.waitTicks = readBytes, min(state.waitTicks, queryTicks)
 	case state.waitTicks >= blockTicks:
@@ -160,8 +164,6 @@ func (l *link) recordReport(readBytes uint64) {
 			"peer", l.peer, "queued_bytes", l.queue.getSize())
 	case state.waitTicks >= detourTicks:
 		state.remainingDetourTicks = detourDurationTicks
-	case readBytes == state.progressBytes && state.waitTicks <= 4*queryTicks:
-		l.transport.firstPadding.isSet.Store(true)
 	}
 }
 

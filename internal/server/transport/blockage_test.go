@@ -17,7 +17,6 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // laneCounter counts the frames from node 1, whose first byte is their lane.
@@ -113,38 +112,49 @@ func TestHeartbeatsContinueWhileAnotherNodeCanRelayTheFrames(t *testing.T) {
 	})
 }
 
-// Only the link between node 3 and the faulty node has a large frame.
+// In these faults, only the link between node 3 and the faulty node has a large frame, from node from to node to.
+var smallFrameFaults = map[string]smallFrameFault{
+	"from the sender":   {func(from, _ int) bool { return from == 1 }, 1, 3},
+	"to the sender":     {func(_, to int) bool { return to == 1 }, 3, 1},
+	"to the receiver":   {func(_, to int) bool { return to == 2 }, 3, 2},
+	"from the receiver": {func(from, _ int) bool { return from == 2 }, 2, 3},
+}
+
+type smallFrameFault struct {
+	isLost   func(from, to int) bool
+	from, to model.NodeID
+}
+
+func (f *blockageFixture) useAllLinks() {
+	for _, node := range f.nodes {
+		for peer := model.NodeID(1); peer <= 3; peer++ {
+			if peer != node.options.Node {
+				node.Send(peer, wire.LaneControl, []byte{byte(wire.LaneBulk)})
+				node.Send(peer, wire.LaneMain, []byte{byte(wire.LaneBulk)})
+			}
+		}
+		node.Flush()
+	}
+	time.Sleep(time.Second)
+}
+
+func (f *blockageFixture) injectFault(fault smallFrameFault) {
+	f.losesLargeWrites.Store(&fault.isLost)
+	f.nodes[fault.from-1].Send(fault.to, wire.LaneMain, make([]byte, 2000))
+	f.nodes[fault.from-1].Flush()
+}
+
 func TestHeartbeatsStopOnALinkWithOnlySmallFrames(t *testing.T) {
-	for name, test := range map[string]struct {
-		isLost   func(from, to int) bool
-		from, to model.NodeID
-	}{
-		"from the sender":   {func(from, _ int) bool { return from == 1 }, 1, 3},
-		"to the sender":     {func(_, to int) bool { return to == 1 }, 3, 1},
-		"to the receiver":   {func(_, to int) bool { return to == 2 }, 3, 2},
-		"from the receiver": {func(from, _ int) bool { return from == 2 }, 2, 3},
-	} {
+	for name, fault := range smallFrameFaults {
 		t.Run(name, func(t *testing.T) {
-			var heartbeatCounts [5]int
 			synctest.Test(t, func(t *testing.T) {
 				f := startBlockageFixture(t)
-				for _, node := range f.nodes {
-					for peer := model.NodeID(1); peer <= 3; peer++ {
-						if peer != node.options.Node {
-							node.Send(peer, wire.LaneControl, []byte{byte(wire.LaneBulk)})
-							node.Send(peer, wire.LaneMain, []byte{byte(wire.LaneBulk)})
-						}
-					}
-					node.Flush()
-				}
-				time.Sleep(time.Second)
+				f.useAllLinks()
 				// The padding that is repeated during one fault must not delay that of the next, whenever it ends.
-				for faultIndex := range heartbeatCounts {
-					f.losesLargeWrites.Store(&test.isLost)
-					f.nodes[test.from-1].Send(test.to, wire.LaneMain, make([]byte, 2000))
-					f.nodes[test.from-1].Flush()
+				for faultIndex := range 5 {
+					f.injectFault(fault)
 					time.Sleep(1300 * time.Millisecond)
-					heartbeatCounts[faultIndex] = f.countHeartbeats(10*time.Second + time.Duration(faultIndex)*500*time.Millisecond)
+					require.Zero(t, f.countHeartbeats(10*time.Second+time.Duration(faultIndex)*500*time.Millisecond), "fault %d", faultIndex)
 
 					f.healAll()
 					time.Sleep(time.Second)
@@ -152,9 +162,30 @@ func TestHeartbeatsStopOnALinkWithOnlySmallFrames(t *testing.T) {
 				}
 				require.InDelta(t, 10, f.countHeartbeats(time.Second), 1)
 			})
-			require.Zero(t, heartbeatCounts[0])
-			knownissue.ExpectIntermittentFailure(t, "A wrong MTU returns about 1 s after its repair", func(t require.TestingT) {
-				require.Zero(t, heartbeatCounts)
+		})
+	}
+}
+
+func TestHeartbeatsStopWhenAFaultReturnsAtAnyTime(t *testing.T) {
+	for name, fault := range smallFrameFaults {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startBlockageFixture(t)
+				f.useAllLinks()
+				for _, previousDuration := range []time.Duration{400 * time.Millisecond, 900 * time.Millisecond, 2 * time.Second} {
+					for repairDuration := 30 * time.Millisecond; repairDuration < 1500*time.Millisecond; repairDuration += 110 * time.Millisecond {
+						f.injectFault(fault)
+						time.Sleep(previousDuration)
+						f.healAll()
+						time.Sleep(repairDuration)
+
+						f.injectFault(fault)
+						time.Sleep(1500 * time.Millisecond)
+						require.Zero(t, f.countHeartbeats(2*time.Second), "a fault of %v, and a repair of %v", previousDuration, repairDuration)
+						f.healAll()
+						time.Sleep(time.Second)
+					}
+				}
 			})
 		})
 	}
@@ -173,8 +204,30 @@ func TestSparseBackbonePadsOnlyLinksWithHeartbeats(t *testing.T) {
 			sender.sendFrame(2)
 		}
 		previousBytes := sender.GetStats().SentBytes
-		sender.firstPadding.isSet.Store(true)
+		sender.padding.isRequested.Store(true)
 		time.Sleep(time.Second)
 		require.EqualValues(t, 1, (sender.GetStats().SentBytes-previousBytes)/paddingBytes)
+	})
+}
+
+// The padding that one direction causes must not end the detour of the other, or both would stall in turn.
+func TestPaddingKeepsAWorkingDetour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startBlockageFixture(t)
+		f.useAllLinks()
+		f.losesLargeWrites.Store(new(func(from, to int) bool { return from+to == 3 }))
+		const stepDuration, stepCount = 130 * time.Millisecond, 70
+		for step := range stepCount {
+			previousCount := f.received.counts[wire.LaneMain].Load()
+			f.sendFrame(wire.LaneMain, 2000)
+			f.nodes[1].Send(1, wire.LaneMain, make([]byte, 2000))
+			f.nodes[1].Send(1, wire.LaneControl, []byte{byte(wire.LaneBulk)})
+			f.nodes[1].Flush()
+			f.sender.padding.isRequested.Store(true)
+			time.Sleep(stepDuration)
+			if time.Duration(step)*stepDuration > 1500*time.Millisecond {
+				require.Equal(t, previousCount+2, f.received.counts[wire.LaneMain].Load(), "step %d", step)
+			}
+		}
 	})
 }

@@ -36,7 +36,7 @@
 // nothing with that peer on lane 2 until the frames arrive. Leaders and clients then leave the node as in a partition,
 // but both ends skip the election timeout. A link with only small frames would not notice the fault, so after 300 ms
 // without progress both ends exchange 10 KiB of padding with each of their peers (above 16 nodes, those with
-// heartbeats), at most every 2 s.
+// heartbeats), at most every 500 ms.
 //
 // # Backbone
 //
@@ -125,7 +125,7 @@
 //
 // Field and bytes:
 //   - Payload length: 4
-//   - Receipt: the number of packets read from this connection, except kinds 3 and 10 to 13: 4
+//   - Receipt: the number of packets read from this connection, except kinds 3 and 12 to 15: 4
 //   - Kind, hop limit and lane: 1 each
 //   - Source and destination node IDs: 2 each
 //   - Source and destination incarnations: 8 each
@@ -148,11 +148,13 @@
 //     what its successor has acknowledged. The incarnations that a node accepted before its own restart are replaced by
 //     any other that addresses its new one.
 //   - 6, 7. Scope: link. Content: a query on the control path about a main link whose acknowledgment is late, with the
-//     first such sequence number, and its answer: that acknowledgment, with the bytes read from the sender as its
+//     first such sequence number; the same for a blocked link.
+//   - 8. Scope: link. Content: a request on the control path for padding on the main link.
+//   - 9. Scope: link. Content: the answer to a query: the acknowledgment, with the bytes read from the sender as its
 //     sequence number.
-//   - 8. Scope: connection. Content: two bytes per node ID: 4 bits of distance, and 12 of the incarnation, which show a
+//   - 10. Scope: connection. Content: two bytes per node ID: 4 bits of distance, and 12 of the incarnation, which show a
 //     restart to idle links. Sequence number 1 asks to keep the connection open.
-//   - 9, 10, 11. Scope: connection. Content: a keep-alive; a receipt; a sign that the receiver is in the middle of a
+//   - 11, 12, 13. Scope: connection. Content: a keep-alive; a receipt; a sign that the receiver is in the middle of a
 //     packet or applies backpressure.
-//   - 12, 13. Scope: connection. Content: a ping, and its answer with the same sequence number.
+//   - 14, 15. Scope: connection. Content: a ping, and its answer with the same sequence number.
 package transport

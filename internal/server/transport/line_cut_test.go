@@ -15,14 +15,14 @@ import (
 	"github.com/edgechase/edgechase/internal/engine/wire"
 )
 
-// sendMainFrames keeps all main links of nodes busy for duration. No Handler gets a paddingReply, so no summary counts them.
+// sendMainFrames keeps all main links of nodes busy for duration. No Handler gets a paddingFrame, so no summary counts them.
 func sendMainFrames(nodes []*simulatedNode, duration time.Duration) {
 	const interval = 40 * time.Millisecond
 	for range duration / interval {
 		for _, sender := range nodes {
 			for _, receiver := range nodes {
 				if receiver != sender {
-					sender.Send(receiver.id, wire.LaneMain, paddingReply)
+					sender.Send(receiver.id, wire.LaneMain, paddingFrame)
 				}
 			}
 			sender.Flush()

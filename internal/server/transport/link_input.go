@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"cmp"
 
 	"github.com/edgechase/edgechase/internal/base/clusterversion"
@@ -36,7 +37,7 @@ func (l *link) receivePacket(source *connection, received *packet) {
 	}
 	for rest := input.newFrames; len(rest) > 0; {
 		frame, size := parseFrame(rest)
-		if !l.filterPadding(frame) && !l.isControlSuppressed() {
+		if !bytes.Equal(frame, paddingFrame) && !l.isControlSuppressed() {
 			handler.HandleFrame(l.peer, frame)
 		}
 		rest = rest[size:]

@@ -43,6 +43,8 @@ const (
 	kindProgressQuery
 	// kindBlockedQuery is the kindProgressQuery of a blocked link.
 	kindBlockedQuery
+	// kindPaddingRequest asks on the control path for a paddingFrame on the main link.
+	kindPaddingRequest
 	kindProgressReport
 )
 

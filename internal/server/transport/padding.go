@@ -13,39 +13,30 @@ import (
 const (
 	// paddingBytes exceeds a jumbo frame.
 	paddingBytes = 10 << 10
-	// paddingIntervalTicks is the least time between two such exchanges of a paddingTrigger.
-	paddingIntervalTicks = 40
+	// paddingIntervalTicks is the least time between two such exchanges, and so the most that one delays the detection of the next fault.
+	paddingIntervalTicks = 10
 )
 
-// The Handler gets neither of these frames. The receiver of the first sends the second.
-var (
-	paddingRequest = bytes.Repeat([]byte{0xfd}, paddingBytes)
-	paddingReply   = bytes.Repeat([]byte{0xfe}, paddingBytes)
-)
+// paddingFrame is not passed to the Handler.
+var paddingFrame = bytes.Repeat([]byte{0xfe}, paddingBytes)
 
-// paddingTrigger limits the rate of the exchanges for one cause.
-type paddingTrigger struct {
-	isSet    atomic.Bool
-	nextTick int64 // belongs to the monitor goroutine
+// paddingSchedule limits the rate of the exchanges.
+type paddingSchedule struct {
+	// isRequested is set again with each query of a link without progress, at both ends. An exchange proves nothing
+	// about a fault that begins after it, so a request that the rate limit discards must not be the last.
+	isRequested atomic.Bool
+	nextTick    int64 // belongs to the monitor goroutine
 }
 
-func (p *paddingTrigger) takeIfDue(tick int64) (isDue bool) {
-	if isDue = p.isSet.Swap(false) && tick >= p.nextTick; isDue {
-		p.nextTick = tick + paddingIntervalTicks
-	}
-	return isDue
-}
-
-// sendDuePadding runs every tick. It omits the links that checkBlockage does, and those whose frames are already late.
+// sendDuePadding runs every tick. It omits the links that checkBlockage does.
 func (t *Transport) sendDuePadding(links []*link, tick int64) {
-	if t.firstPadding.takeIfDue(tick) {
-		t.repeatedPadding.nextTick = t.firstPadding.nextTick
-	} else if !t.repeatedPadding.takeIfDue(tick) {
+	if !t.padding.isRequested.Swap(false) || tick < t.padding.nextTick {
 		return
 	}
+	t.padding.nextTick = tick + paddingIntervalTicks
 	for _, l := range links {
 		if l.lane == wire.LaneMain && l.direct.Load() != nil && t.mayCarryHeartbeats(l.peer) {
-			l.sendPadding(paddingRequest)
+			l.exchangePadding()
 		}
 	}
 }
@@ -57,21 +48,20 @@ func (t *Transport) mayCarryHeartbeats(peer model.NodeID) bool {
 	return control != nil && (t.peers.Load().isFullMesh || control.usage.trafficScore >= minShortcutScore)
 }
 
-func (l *link) sendPadding(frame []byte) {
+// exchangePadding asks for the peer's padding on the control path, because the fault can also delay this direction of the main link.
+func (l *link) exchangePadding() {
 	l.mutex.Lock()
-	if l.blockage.waitTicks < 2*queryTicks {
-		l.queue.pushFrame(frame)
-		l.blockage.waitTicks = 2*queryTicks - 1 // The fault is already that old, so the first query is due.
-	}
+	l.pushPadding()
+	request := l.makePacket(kindPaddingRequest)
 	l.mutex.Unlock()
 	l.flushQueue()
+	l.sendOnControlPath(&request)
 }
 
-// filterPadding reports whether frame is padding, and answers a request.
-func (l *link) filterPadding(frame []byte) bool {
-	isRequest := bytes.Equal(frame, paddingRequest)
-	if isRequest {
-		l.sendPadding(paddingReply)
+// pushPadding omits a link whose frames are already late. The caller holds mutex.
+func (l *link) pushPadding() {
+	if l.blockage.waitTicks < 2*queryTicks {
+		l.queue.pushFrame(paddingFrame)
+		l.blockage.waitTicks = 2*queryTicks - 1 // The fault is already that old, so the first query is due.
 	}
-	return isRequest || bytes.Equal(frame, paddingReply)
 }

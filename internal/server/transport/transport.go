@@ -63,10 +63,8 @@ type Transport struct {
 	routes      *routeTable
 	counters    counters
 	congestion  congestionMeter
+	padding     paddingSchedule
 	startTime   time.Time
-
-	// repeatedPadding is for links that are already blocked. It has its own rate limit, so that it does not delay the padding of the next fault.
-	firstPadding, repeatedPadding paddingTrigger
 
 	// peerIncarnations has an immutable value for each peer. Its writers hold mutex.
 	peerIncarnations [model.MaxNodeID + 1]atomic.Pointer[PeerIncarnations]
