@@ -134,7 +134,7 @@ So a stopped consumer still misses the 1%, until the retention ends.
 ## Simulation
 
 35% of the random runs have up to eight consumers, which start from snapshots, restart from their cursors on any node, discard batches and pause. The oracle reads no log. It takes each row's writes
-from the serial order of the clients' transactions, so it shares no logic with the reader. [simulation.md](../docs/simulation.md#the-oracle) lists its checks.
+from the serial order of the clients' transactions, so it shares no logic with the reader. [verification.md](../docs/verification.md#simulation) lists its checks.
 
 The first 2,835 runs with consumers found no wrong, missing or repeated change, and two bugs of progress. One is the wall clock above. In the other, a scan of a narrow prefix tested its time limit only
 between entries in memory. On a slow disk it never answered before the reader's timeout, on any replica, and each attempt began again.

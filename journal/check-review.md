@@ -67,7 +67,7 @@ The price: in such recordings many true violations are reported as unverified. O
 
 ## Seeded bugs on real processes
 
-The commands are in docs/simulation.md. Each cell is one run, and counts the violations of the bug's own promise. With seed 2 and no
+The commands are in docs/verification.md#simulation. Each cell is one run, and counts the violations of the bug's own promise. With seed 2 and no
 bug, each command passed.
 
 | Bug | Seed 2 | Seed 3 |

@@ -7,7 +7,7 @@ any other hot row passed on once in 4.4 round trips. No machine was busy, and a 
 
 ## Design
 
-A third lock mode, with O'Neil's escrow test. [docs/increments.md](../docs/increments.md) has the rules.
+A third lock mode, with O'Neil's escrow test. [docs/client-guide.md#busy-rows](../docs/client-guide.md#busy-rows) has the rules.
 
 | Question | Options | Choice |
 |---|---|---|

@@ -4,7 +4,7 @@
 [balancer](leader-balancing.md) moved leaders away and [commits wait only for a quorum](lag-budget.md). A follower gets the same bytes as a leader, and its lag is bounded. Both devices were within the margins of [avoidance](slow-nodes.md).
 
 **Design.** Such a node is now avoided. That moves its leaders and transactions, and leaves it behind. No new rule keeps two current voters: a commit needs a quorum without a backlog, and two replicas of a shard are never avoided.
-[docs/slow-nodes.md](../docs/slow-nodes.md#how-a-node-becomes-slow) has the signals. The difficulty is to tell this node from any node of an even overload.
+[docs/slow-nodes.md](../docs/slow-nodes.md#slow-nodes) has the signals. The difficulty is to tell this node from any node of an even overload.
 
 ## What was tried
 

@@ -1,6 +1,6 @@
 # Rings of 64 outlasted 2 s at a round trip of 80 ms
 
-**Found by** a model tester, with the command in [detection.md](../docs/detection.md#long-cycles): 25 of 60 rings were late in a rerun, the longest at 3.16 s.
+**Found by** a model tester, with the command in [deadlocks.md](../docs/deadlocks.md#long-cycles): 25 of 60 rings were late in a rerun, the longest at 3.16 s.
 
 **Bound.** 2 s are 50 message delays. A shard's knowledge of a path at most doubles with each, so 64 members need 6, and the pins and the release 3 more. 2 s is thus reachable.
 

@@ -283,7 +283,7 @@ for an event loop and a core.
 
 ## Overloads that missed a promise or a target
 
-Beyond capacity, [flow control](../docs/flow-control.md) aims to keep every promise and 85% of the best goodput. A random search of [simulated overloads](../docs/simulation.md#overload) misses that in
+Beyond capacity, [flow control](../docs/flow-control.md) aims to keep every promise and 85% of the best goodput. A random search of [simulated overloads](../docs/verification.md#simulation) misses that in
 about 1 case of 100: seed 2127 has 75% goodput, and seed 5091 84%. Real processes miss it more often. [Admission](../docs/flow-control.md#limits-of-admission) has further limits.
 
 | Load | Result | Flags of `simulate load` |
@@ -302,7 +302,7 @@ about 1 case of 100: seed 2127 has 75% goodput, and seed 5091 84%. Real processe
 | `gollard` at 130,000 a second, in one run | 6 calls among 78 million attempts ended as `UNAVAILABLE` for no known cause, which **violates P9.** | [Seen on real processes](#overload) |
 | Another program that fills all disks for 1.5 s | A few cycles take up to 2.3 s, which **violates P3.** Give the nodes volumes of their own. | [Seen on seven machines](#overload) |
 | Rows of 8 KB to 1 MiB on three nodes that share two cores, in a virtual machine that takes 30 µs to map a page | 62-100% goodput with 8 KB, and 49-100% with 100 KB to 1 MiB. Five nodes with 400 shards on three cores had 56% while their heaps first grew. | Seen on real processes |
-| A stall of a node's whole process for 500 ms, as such page faults can cause | An election, which once **violated P9.** A [late event loop](../docs/flow-control.md#the-control-lane) alone causes none. | Seen on real processes |
+| A stall of a node's whole process for 500 ms, as such page faults can cause | An election, which once **violated P9.** A [late event loop](../docs/flow-control.md#cpu-time) alone causes none. | Seen on real processes |
 | Writes of 64 KiB on full links, with 300 ms of think time or from 20 `Client`s | 77-92% goodput | Seen on real processes |
 | Large pipelined calls of many `Client`s or classes on full links | Each may upload 1 MiB at once. Twenty classes had 58-66% goodput and delayed bystanders by 7 s; forty clients had cycles of up to 0.7 s, and more may exceed P3. | Seen on real processes |
 | Writes of 256 KiB to 1 MiB on a full link | Goodput as low as 77%, and cycles of up to 0.7 s. Small commits beside such writes have a p99 of 1-4 s. | `--limit link --row-bytes 1048576 --loops 4` |
@@ -385,7 +385,7 @@ Both were measured on the **first two releases.** The plot puts `gollard`'s own 
 With `ROUND_TRIP=4600us` on seven nodes, a fenced cycle of two (`--param extra_rows=1`) has a p50 of 22.5-23.6 ms. That is 3.5-3.7 of the
 round trips that the proxy then gives, at 6.3 ms each (target 4).
 
-These rings close all at once, so probes [jump](../docs/detection.md) over most members. A chain that grew strictly at one end has no jumps, and
+These rings close all at once, so probes [jump](../docs/deadlocks.md#detection) over most members. A chain that grew strictly at one end has no jumps, and
 its cycle takes a hop for each member: in simulation, 15 times as many hops at 1,000 members. **The 2 s bound (P3) held up to:**
 
 ## Messages against depth
@@ -591,7 +591,7 @@ The CPU goal is met only at the highest rate. At most loads that one PostgreSQL 
 
 The systems run in turn, three times, on the [32-core virtual machine](../docs/performance.md) that also runs the load generator. They get the same
 transactions from the same runner, which retries aborts after a backoff that doubles from 1 ms to 1 s. Each load lasts 2 s, and rates and CPU time
-omit its first second. The table has 400,000 rows. After every load, each written row must pass the [balance check](../docs/benchmarking.md#the-balance-check).
+omit its first second. The table has 400,000 rows. After every load, each written row must pass the [balance check](../docs/benchmarking.md).
 
 | Form | edgechase | MongoDB | PostgreSQL |
 |---|---|---|---|
@@ -600,3 +600,122 @@ omit its first second. The table has 400,000 rows. After every load, each writte
 
 MongoDB has no shared locks, so it does less: they are plain reads, which its pipelined form omits. With two shards, fewer of its transactions are cross-shard.
 `tools/peerbench` has the MongoDB driver and PostgreSQL's pipelined form. It is a separate module, and no part of the `edgechase` binary.
+
+## Limits of the 2 s bound
+
+Rings, on the first two releases:
+
+| Condition | Longest ring always within 2 s | Shortest that exceeded it |
+|---|---|---|
+| One machine, idle | 8,000 | Longer ones were not run |
+| One machine, peak | 2,000 | Longer ones were not run |
+| One machine, overloaded or starved of CPU | 50 | 300 |
+| Nine machines, idle, 80 ms round trips | 32; 24 on a new cluster | 40 |
+| Five nodes and their load on 4 or 8 cores, under `chaos --workload rings --rate 3000 --overlap` | 1,000 | Longer ones were not run |
+| The same on 3 cores | 499 | 500 or more; up to 2.4 s |
+| A shard with two slow disks | None: cycles took 3.4 s | 2 |
+
+Each victim costs CPU for every shard where it holds locks. With 5 nodes on 32 cores, the 2 s of P3 hold for these bursts:
+
+| Cycles that close at once | Limit |
+|---|---|
+| Spread over all shards | About 50,000 victims with five rows each, or 1,000 that all share 1,000 rows. 1,400 that share 1,400 take 1.6 to 2.2 s. |
+| On one row, whose event loop resolves them all | 40,000 victims. Beside peak load they take 1.9 s, and **2.4 s or more** if cores are short. |
+
+Above 2,000 members, both abbreviate each key and label of over 48 bytes, except the victim's, to its first 24 bytes, `...` and a hash. A search by text sees only that.
+With the largest keys and labels on twelve busy cores, a ring of 60,000 took **2.7 s**, and **4.6 s** if it grew at one end.
+
+Larger bursts, or fewer cores, take longer. On ten cores, the first two take 4 to 5 s and 2.4 to 3.1 s, without a `LOCK_LOST`.
+Other tables slow down meanwhile: beside the 1,000 transactions, their p99 is about 100 ms on 32 cores, and 200 ms on ten.
+
+With 300 ms to one node, isolated cycles of two were broken within 2 s. Longer cycles, dense graphs and cycles that met a leader move took up to 4.5 s.
+
+```sh
+edgechase chaos --data-dir slow --shards 40 --faults none --link-round-trip 300ms --link-cap-nodes 2 \
+    --workload rings --param size=2,extra_rows=1 --rate 40 --duration 30s
+```
+
+At a round trip of 80 ms, rings of 64 take up to 1.5 s with prepared jumps, and rings of over 128 are late.
+On ten cores, deadlocked transactions with 65 MB of keys on one shard delay unrelated ones by up to 0.6 s.
+
+## Cluster version 8 against the seventh release
+
+These runs alternated with the seventh release, whose figures follow each semicolon. They are from the middle of that work.
+
+| Measure | 1 KB rows | `--param value_bytes=0` | Target |
+|---|---|---|---|
+| Commits in the median second | **101,000-102,000;** 81,000-90,000 | 106,000-107,000; 107,000 | |
+| Lifetime of 2-6 member cycles: p50, ms | 21-22; 11-12 | 4.3-7.8; 5.0-6.8 | |
+| The same, p99 | **71-81;** 61-70 | **15-29;** 22-29 | 8 |
+| Commit call: p99, ms | **159-176;** 225-268 | **32-53;** 40-51 | 20 |
+| Server CPU per commit, all replicas, µs | **214-217;** 229-242 | **171-174;** 177-179 | 170; 120 |
+
+| Load | Commits a second | Server CPU per commit, µs | Relative to the seventh release | Target |
+|---|---|---|---|---|
+| `uniform` in a closed loop, small rows | 219,000-231,000 | 77-78 | 0.77 | 0.8 |
+| The same with 1 KB rows | 85,000-87,000 | 232-244 | **0.88** | 0.75 |
+| With TLS | 75,000-97,000 | 217-250 | **0.79** | 0.75 |
+| `gollard` with 1 KB rows, offered 70,000 a second | 61,000-67,000 | 303-330 | **0.84,** where that release was overloaded | 0.75 |
+| With TLS | 66,000-67,000 | 303-312 | **1.05** | 0.75 |
+
+A commit of `gollard` allocates 5.1-9.1 KB and writes 7.0-**7.7** KB. The largest single cost with such rows is compression, at 15%. The journal has the [cost by stage and by client interface](work-per-commit.md#against-the-release).
+The binary of a release archive is compiled with a profile, and takes 5% less in a closed loop with small rows.
+
+A commit costs more at a lower rate, because nearly every message then has a packet of its own and wakes a core. A node whose loops are over 55% busy
+runs them [on common ticks](node-ticks.md) of up to 2 ms. At the full interval, `uniform` at 120,000 a second saves 17% of the CPU time, and a commit call takes 11.5 ms instead of 7.4.
+
+The generator takes **50 µs** for a transaction of `gollard` with 1 KB rows at 70,000 a second, against 77-80 in the seventh release; the target is 32.
+The table has the client's CPU time in µs for a transaction that reads and writes two rows, and after a semicolon that of the seventh release.
+It is from `tools/clientcost`, with three nodes on 8 cores of a shared machine, in three alternated runs. The [journal](client-core.md) has the causes.
+
+| Row size | `Txn` | `AsyncTxn` | `RunSteps` |
+|---|---|---|---|
+| 16 B | 36-46; 40-48 | 16-22; 24-25 | 24-31; 26-36 |
+| 1 KB | 46-55; 72-79 | 25-30; 42-44 | 41-44; 64-71 |
+| 64 KiB | 430-450; 500-580 | 400-440; 430-460 | 340-410; 420-490 |
+| 1 MiB | 5,000-5,400; 7,100-7,700 | 5,300-6,100; 5,900-6,700 | 4,600-5,300; 4,800-6,100 |
+
+### Other runs of that time
+
+| | 2.5 million of 1 KB | 25 million of 1 KB | 25 million of 100 bytes |
+|---|---|---|---|
+| Load: CPU per row; size; files | 13 µs; 1.3 GiB; 130 | 16 µs; 13 GiB; 284 | 15 µs; 2.6 GiB; 349 |
+| Compaction per row of the load | 245 bytes; 358 for overwrites | 414 bytes; 370 for overwrites | 1,013 bytes; **1,219** for overwrites |
+| Key index, by arithmetic | 25 MB | 250 MB | |
+| Disk reads per miss; reads in flight; misses per second | 1.01; 80; 39,000 | 1.01; 70; 34,000 | 1.04; 87; 72,000 |
+| Scan, rows per second | 134,000 | 172,000, in its first minute | 535,000 |
+| A node at 300 transfers a second: start; memory; open files | 0.6 s; 436 MiB; 148 | 0.9 s; 727-955 MiB; 297-320 | |
+
+A node with `--disk-read-latency 1ms` and that shard of 25 million rows commits all of 300 `uniform` transfers a second from its start. In three runs of 20 s on three nodes, the p99 was 27, 40 and **148** ms.
+After the leader's death, one second had a p99 of 0.6 s in two of them. In the third, on an overloaded host, the backlog grew to **13 s.**
+With 256 clients it commits 7,600-8,300 a second, with 35 reads in flight. With `--disk-iops 3000` too, misses use 84% of the operations, the first seconds have a p99 of **200 ms**, and a scan reaches about **45,000** rows a second.
+
+| Rows; size | Rebuild | Move | Backup |
+|---|---|---|---|
+| 0.5 million; 270 MiB | 2.7 s, 81% of the disk; 20 files, 256 MiB of memory | | 4.6 s, **46%**; 431 MiB of memory |
+| 1 million; 539 MiB, three runs on six free cores | 88-92% | 68-70% | 76-78%; **35-52%** on busy cores |
+| 5 million; 2.6 GiB | 24 s, 90%; 50 files, 270 MiB | | 32 s, 67%; 644 MiB |
+
+With six cores of its own, a backup of 2 million rows reaches 140-185 MiB/s without a cap.
+Beside 4,000 transactions a second on disks of 25 MiB/s, a rebuild keeps 99% of the goodput and copies 10 MiB/s.
+
+| Rows, changes; size | Writing, without the feed | Export of all rows | Export of one tag |
+|---|---|---|---|
+| 1,000, 10,000; 220 KiB | | 0.02 s | 0.02 s |
+| 10 million, 40 million numbers; 968 MiB | 8 million changes a second | 25-27 s, 480 MiB of memory | 2.8 s |
+| 1 million, 3 million of 1 KB; 2.7 GiB | 580,000 a second | 12 s, 530 MiB | 2.8 s |
+
+Beside `--workload uniform --rate 8000 --param value_bytes=1000,rows=300000 --pipeline --duration 30s` on three nodes, `backup --follow` used a fifth of a core and 60 MiB, and its `latest_time` was at most 1.0 s old.
+Restoring that archive of 465 MiB took 2.4-3.0 s, and a backup of the same 269,000 rows 1.1-1.3 s. On a busy machine, restoring the second archive of the table took 59 s, 12 s of it for the load.
+
+| Size and faults | Result |
+|---|---|
+| 360 two-core servers at 108,000 a second, with a power loss of ten and a half-and-half partition | `verify` [passes](thousand-machines.md). The longest cycle without a fault took 1.7 s. |
+| 900 two-core machines at peak, on an earlier release, with power losses, a pause and a half-and-half partition | **Violates P3 and P9:** 61 cycles lasted over 2 s, and two victims got `LOCK_LOST` instead of `DEADLOCK`. Both causes are fixed in small reproductions; the fixes are untested at that size. |
+| 100 processes at 1,000 txn/s, or 200 at 500, on 20 shared cores, with kills, pauses and partitions | Passes. 200 at 2,000 txn/s saturate those cores, and **violate P3 and P9.** |
+| 1,000 simulated nodes, with those faults and ten slow nodes | Passes. The partition ends a third of the open transactions as `LOCK_LOST`. With up to 65% steal time and stalls of 400 ms, 22 cycles after the heal [**violated P3**](starved-machines.md#after-a-heal); that run predates the last fixes. |
+
+With twice the `gollard` and three times the `dense` load, a node that lost nine tenths of its CPU time made five cycles last 2.0 to 2.1 s.
+
+P3 does not hold for dense graphs while all nodes pause for tens of milliseconds at a time. It held with random pauses of 24 ms for 60% of the time, and
+failed with 40 ms for 77%. Avoid hosts with that much steal time.

@@ -1,7 +1,7 @@
 # Overload in the simulator
 
 With 1 KB rows, a cluster broke P3 and P9 without any fault, and the simulator could not show it: its disks and links had latency, but no
-bandwidth. [docs/simulation.md](../docs/simulation.md#overload) describes the model that followed. Simulated figures below are from one seed each.
+bandwidth. [docs/verification.md#simulation](../docs/verification.md#simulation) describes the model that followed. Simulated figures below are from one seed each.
 
 ## Choices
 

@@ -90,7 +90,7 @@ type Timers struct {
 	Lease time.Duration `yaml:"lease"`
 	// Pin is the least time for which a shard keeps a cycle's edge unchanged for one attempt to break it: 1ms to lease. Pins and
 	// leases grow with the round trip, by up to 2 s less 2 x election (or less election + lease, if that is more); see
-	// docs/resolution.md#slow-networks.
+	// docs/deadlocks.md#slow-networks.
 	Pin time.Duration `yaml:"pin"`
 	// DiskStall is the sync duration after which a leader that could not hand over steps down: 1s to 1h. See docs/slow-nodes.md.
 	DiskStall time.Duration `yaml:"disk_stall"`
@@ -125,7 +125,7 @@ type Limits struct {
 	// RaftLogMiB is the disk space for the Raft log: 16 MiB to 16 TiB. See docs/storage.md.
 	RaftLogMiB int64 `yaml:"raft_log_mib"`
 	// EventLogMiB is the disk space for the event log, which verify reads: 1 MiB to 16 TiB. The oldest segments are deleted. See
-	// docs/verification.md#event-log-format.
+	// docs/verification.md#check-a-run.
 	EventLogMiB int64 `yaml:"event_log_mib"`
 	// ChangeLogMiB is the disk space for the changes that consumers may still read: 1 MiB to 16 TiB. The oldest changes of the
 	// largest shards are deleted. See docs/changes.md#retention.

@@ -128,4 +128,30 @@
 // first call records the cancel. A call that begins again names its earlier IDs, and that shard refuses it. If that
 // call came first, the cancel fails, and the call's grant waits until the log has that. verify and chaos count the lost
 // attempts for each fault.
+//
+// # Resumes that break the rules
+//
+// docs/api.md has the rules for a gRPC client. A resume that breaks them cannot commit a transaction twice, in part, or
+// under a lock that it has released:
+//
+//   - One that differs from a commit that has prepared, voted or committed gets UNKNOWN. The client must call
+//     GetOutcome without key_shard_only. One that differs from any other commit replaces it.
+//   - One that repeats a generation, uses a handle that is in use, or has a changed state or that of another
+//     transaction gets UNKNOWN. So does one whose state differs from that of an earlier resume, apart from the replies
+//     since.
+//   - If its state lacks the last replies, those count as lost, so the commit does not validate their rows.
+//   - One that follows ROLLED_BACK gets CANCELED. For that, the reply to a resumable transaction's rollback waits for
+//     the shard of its first grant, and is UNKNOWN with a presumed outcome if that shard is silent.
+//   - A lock call that a resume omits can keep its rows and its wait, even after a deadlock, until the client cancels
+//     it on its stream.
+//
+// # Combinations of failures that end a transaction
+//
+// Besides the cases in docs/survival.md, a transaction gets LOCK_LOST or UNAVAILABLE if:
+//
+//   - A snapshot opened during an earlier resume, and its commit then lost both its coordinator and the leader of a
+//     shard that had voted for a read.
+//   - It held a lock while it waited on a shard whose reachable replicas all restarted at about the time of the
+//     failure, within 2 s of a deadlock. This includes transactions that begin in the next 2 s and meet a second
+//     failure.
 package failover

@@ -104,4 +104,19 @@
 // ms. The node then accepts transactions of the classes with replies of 16 KiB or more only at the rate that the link
 // carries those. One with a deadline ends as OVERLOADED if its replies would queue for over an eighth of its time, or
 // 100 ms if that is more. Other streams and classes, and transactions without a deadline, are not refused.
+//
+// # Limits
+//
+// docs/flow-control.md has the limits that applications commonly meet. These are the others:
+//
+//   - A client without credits whose own CPU or link is saturated looks slow, so its transactions are still admitted,
+//     and hold their locks while they queue in it.
+//   - The Pipelines of one Client share the credits of a class, so one whose callbacks stop delays that class in the
+//     others.
+//   - Transactions that were delayed in the class "other" return to their own class only while fewer than eight classes
+//     are congested. Until then they wait behind older ones of any class.
+//   - Many clients that start at once, and first conflict after more than 250 ms, can fill a small table before any is
+//     marked.
+//   - The lowest windows of a class add up to about 20 transactions. A table that serves fewer at once stays below its
+//     best goodput.
 package admission

@@ -1,6 +1,6 @@
 // Package sim runs the production engines of a whole cluster on one goroutine, with simulated time,
 // network, disks and clients. An oracle checks each lock event and client reply as it happens.
-// A run is a function of its seed. docs/simulation.md has the commands.
+// A run is a function of its seed. docs/verification.md#simulation has the commands.
 //
 // # What a seed selects
 //

@@ -4,7 +4,7 @@
 // take a direct connection if one works, and otherwise a path over the connections of the backbone,
 // so delivery never waits for a dial. Frames are lost only when a peer restarts,
 // stays unreachable, or lets its queue overflow. Both ends then get
-// Handler.HandleReset once the link works again. See docs/wire-protocol.md.
+// Handler.HandleReset once the link works again. See docs/architecture.md#the-network.
 //
 // # Links
 //
