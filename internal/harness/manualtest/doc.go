@@ -1,3 +1,3 @@
-// Package manualtest tests the links and the index of the manual, the index of the journal, and the names of the tests
-// of known issues.
+// Package manualtest tests the links and the index of the manual, the index of the journal, and that the commands, flags,
+// settings and tests that the manual names exist.
 package manualtest
