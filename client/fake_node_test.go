@@ -55,11 +55,15 @@ type fakeNode struct {
 	hasHadStream, isFirstStreamClosed atomic.Bool
 }
 
-// start serves on a free port, or again on the previous one.
+// fakeHostCount gives each fakeNode its own loopback host. On a shared one, it could get the
+// port of a stopped node, and count the redials of that test's client as its own connections.
+var fakeHostCount atomic.Uint32
+
+// start serves on a new address, or again on the previous one.
 func (n *fakeNode) start(t testing.TB) {
 	if n.address == "" {
-		// The node of a parallel test can get the port of a stopped one. Its cluster ID must differ.
-		n.address, n.clusterID = "127.0.0.1:0", cmp.Or(n.clusterID, t.Name())
+		index := fakeHostCount.Add(1)
+		n.address, n.clusterID = fmt.Sprintf("127.1.%d.%d:0", byte(index>>8), byte(index)), cmp.Or(n.clusterID, t.Name())
 	}
 	listener, err := net.Listen("tcp", n.address)
 	require.NoError(t, err)
