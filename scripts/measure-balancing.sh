@@ -73,7 +73,7 @@ measure_rate() {
 	commit_rate=$(jq --argjson seconds "$seconds" '[.timeline[$seconds / 3 | floor:$seconds][].commits] | add / length | round' "$temporary_directory/rate.json")
 	[[ $1 != even ]] || even_rate=$commit_rate
 	printf '%-10s %6d/s, %3d%% of even; leaders %s; ' "$1" "$commit_rate" "$((even_rate ? 100 * commit_rate / even_rate : 0))" "$leader_counts"
-	jq --raw-output '"\(.server.elections) elections; thousands/s: \([.timeline[].commits / 1000 | round] | join(" "))"' "$temporary_directory/rate.json"
+	jq --raw-output '"\(.server.elections + .server.leader_moves) leader changes; thousands/s: \([.timeline[].commits / 1000 | round] | join(" "))"' "$temporary_directory/rate.json"
 }
 
 # measure_hot_shard prints how many shards the event loop of the hot shard leads in each second. Each node has one loop.

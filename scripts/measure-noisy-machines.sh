@@ -55,5 +55,5 @@ for ((node = 1; node <= ${NOISY_COUNT:-4}; node++)); do
 done
 "$edgechase" "${load[@]}" --duration "${seconds}s" --seed "$seed" "$@" >"$directory/report.json" 2>"$directory/bench.log" || tail -n 3 "$directory/bench.log" >&2
 ((${#noise_pids[@]} == 0)) || wait "${noise_pids[@]}"
-jq --raw-output '"sustained: \(.sustained.is_sustained)", .sustained.reasons[]?, "\(.server.elections) leader changes; \(.outcomes)",
+jq --raw-output '"sustained: \(.sustained.is_sustained)", .sustained.reasons[]?, "\(.server.elections + .server.leader_moves) leader changes; \(.outcomes)",
 	(.latency_ms.streams | to_entries[] | "\(.key): p50 \(.value.p50 | round), p99 \(.value.p99 | round), p99.9 \(.value.p999 | round) ms")' "$directory/report.json"

@@ -43,7 +43,8 @@
 //   - out_of_attempts: retried transactions whose last attempt also ended with a retryable code.
 //   - latency_ms.admitted_streams: for a load with several streams, the time from the first grant of a committed
 //     attempt to its end. It excludes the delay of admission.
-//   - server.elections: Raft elections that started during the run.
+//   - server.elections: Raft elections that started during the run, except those of planned moves, which
+//     server.leader_moves counts.
 //   - graph.detector_messages_per_edge: all nodes' detector messages, per held row of each waiter. graph exists for
 //     dense, wide-victims and hub.
 //   - graph.victims, graph.greedy_victims: aborted first attempts, and the number that results from keeping each

@@ -7,6 +7,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/config"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/replication"
 	"github.com/edgechase/edgechase/internal/harness/trace"
 	"github.com/edgechase/edgechase/internal/server/admin"
 )
@@ -33,6 +34,7 @@ type ServerSummary struct {
 	Commits          uint64  `json:"commits"`
 	Waits            uint64  `json:"waits"`
 	Elections        uint64  `json:"elections"`
+	LeaderMoves      uint64  `json:"leader_moves"`
 	DetectorMessages uint64  `json:"detector_messages"`
 	DetectorBytes    uint64  `json:"detector_bytes"`
 	AllocatedBytes   uint64  `json:"allocated_bytes"`
@@ -144,10 +146,16 @@ func (p *serverPoller) addStatus(status *admin.NodeStatus) {
 	p.totals.PeerWrites += status.Links.Writes - previous.Links.Writes
 	p.totals.CPUSeconds += status.CPUSeconds - previous.CPUSeconds
 	p.totals.Commits += status.Stats.Outcomes[model.OutcomeCommitted] - previous.Stats.Outcomes[model.OutcomeCommitted]
-	p.totals.Elections += status.Replication.ElectionsStarted - previous.Replication.ElectionsStarted
+	moveCount := countLeaderMoves(status) - countLeaderMoves(previous)
+	p.totals.LeaderMoves += moveCount
+	p.totals.Elections += status.Replication.ElectionsStarted - previous.Replication.ElectionsStarted - moveCount
 	p.totals.Waits += status.Stats.WaitCount - previous.Stats.WaitCount
 	p.totals.DetectorMessages += status.Stats.DetectorMessages - previous.Stats.DetectorMessages
 	p.totals.DetectorBytes += status.Stats.DetectorBytes - previous.Stats.DetectorBytes
+}
+
+func countLeaderMoves(status *admin.NodeStatus) uint64 {
+	return status.Replication.ElectionsByCause[replication.CauseHandover]
 }
 
 // hasRestarted reports whether any counter has decreased.

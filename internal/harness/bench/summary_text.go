@@ -39,7 +39,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 			computeRatio(float64(server.DiskBytes), commitCount), computeRatio(float64(server.PeerWrites), commitCount))
 		writeRow("detector", "%.2f messages and %.0f bytes per wait, %d waits",
 			server.DetectorMessagesPerWait, server.DetectorBytesPerWait, server.Waits)
-		writeRow("elections", "%d", server.Elections)
+		writeRow("elections", "%d, and %d planned moves of leaders", server.Elections, server.LeaderMoves)
 		if len(s.Timeline) > 0 {
 			writeRow("waiters", "median %d, peak %d", server.MedianWaiters, server.PeakWaiters)
 			writeRow("server memory", "peak %d MiB resident, %d MiB on one node", server.PeakResidentBytes>>20, server.PeakNodeResidentBytes>>20)

@@ -50,12 +50,12 @@ type Violation struct {
 	Promise verify.Promise
 	Time    time.Duration
 	Message string
-	// MatchesKnownIssue means that the finding has the trigger of a bug that README.md lists. It is a violation all the same.
+	// MatchesKnownIssue means that the finding has the trigger of a bug in docs/known-issues.md. It is a violation all the same.
 	MatchesKnownIssue bool
 }
 
 // ErrKnownIssue is wrapped by Result.Err if every finding of the run matches a known issue.
-var ErrKnownIssue = errors.New("every finding matches a known issue in README.md")
+var ErrKnownIssue = errors.New("every finding matches a known issue in docs/known-issues.md")
 
 // firstSparseSeed and all higher seeds select a cluster that is too large for a full mesh.
 const firstSparseSeed = 10_000_000_000
