@@ -12,6 +12,22 @@ const minGCPercent = 10
 // currentGCPercent is 0 unless TuneRuntime has taken control of the collector's target.
 var currentGCPercent atomic.Int64
 
+// lastCollection belongs to the caller of adjustGCPercent.
+var lastCollection collectionSample
+
+// collectionSample is the first reading of the runtime's metrics after a collection.
+type collectionSample struct{ cycleCount, liveBytes, scannedBytes int64 }
+
+// update ignores later readings of the same cycle, because the runtime adds every allocation with pointers to its
+// scannable bytes. Garbage would then raise the headroom faster than it fills it, and postpone its own collection.
+func (s *collectionSample) update() {
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	metrics.Read(samples)
+	if cycleCount := int64(samples[0].Value.Uint64()); cycleCount != s.cycleCount {
+		*s = collectionSample{cycleCount, int64(samples[1].Value.Uint64()), int64(samples[2].Value.Uint64())}
+	}
+}
+
 func setGCPercent(percent int64) {
 	currentGCPercent.Store(percent)
 	debug.SetGCPercent(int(percent))
@@ -24,9 +40,8 @@ func adjustGCPercent(cacheBytes int64) {
 	if current == 0 {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
-	metrics.Read(samples)
-	percent := computeGCPercent(int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), cacheBytes, int64(len(ballast)))
+	lastCollection.update()
+	percent := computeGCPercent(lastCollection.liveBytes, lastCollection.scannedBytes, cacheBytes, int64(len(ballast)))
 	if max(percent-current, current-percent) > current/8 { // A change stops all goroutines.
 		setGCPercent(percent)
 	}
