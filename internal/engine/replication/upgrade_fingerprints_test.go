@@ -6,13 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/recoveryplan"
 	"github.com/edgechase/edgechase/internal/engine/replication/generation"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
-// runLegacyHistory runs a new history for duration and restartCount further terms.
+// runLegacyHistory runs a new history for duration and restartCount further terms. laggingNodes are isolated for that duration.
 // It returns the disks with the ID and the state version of an earlier release.
-func runLegacyHistory(t *testing.T, duration time.Duration, restartCount int) (history testHistory) {
+func runLegacyHistory(t *testing.T, duration time.Duration, restartCount int, laggingNodes ...model.NodeID) (history testHistory) {
 	t.Helper()
 	c := newTestCluster(t, uint64(duration), 3, 1)
 	for _, node := range c.nodes {
@@ -22,6 +24,9 @@ func runLegacyHistory(t *testing.T, duration time.Duration, restartCount int) (h
 	for range restartCount {
 		c.restartAfter(keepDisk, 1, 2, 3)
 		c.requireConvergence()
+	}
+	for _, id := range laggingNodes {
+		c.isolateNode(id)
 	}
 	c.runFor(duration)
 	c.isLoadStopped = true
@@ -99,4 +104,20 @@ func TestMixOfHistoriesAtTheUpgradeIsRefused(t *testing.T) {
 			c.requireReturn()
 		})
 	}
+}
+
+// The peers have truncated the last entry of node 1, so the disks equal those of TestMixOfHistoriesAtTheUpgradeIsRefused.
+func TestUpgradeWithoutAHistoryIDServesBesideALaggingReplica(t *testing.T) {
+	history := runLegacyHistory(t, 20*time.Second, 0, 1)
+	c := startUpgradedCluster(t, history, history.disks[0])
+	c.runFor(10 * time.Second)
+	isServing := c.areAllShardsServing()
+	if !isServing {
+		c.recoverAnyLoss()
+	}
+	c.requireConvergence()
+	c.requireAllCommits(history.oracles[0])
+	knownissue.ExpectFailure(t, "An upgrade from the first two releases stops the shards of a lagging replica", func(t require.TestingT) {
+		require.True(t, isServing, "the shard needed a recovery")
+	})
 }
