@@ -43,7 +43,7 @@ start_replica_set() {
 	for member_port in $(seq "$3" $(($3 + 2))); do
 		mkdir "$directory/$member_port"
 		start_process mongod "$2" --replSet "$1" --port "$member_port" --dbpath "$directory/$member_port" \
-			--wiredTigerCacheSizeGB 1 --oplogSize 1024 "${mongodb_flags[@]}"
+			--wiredTigerCacheSizeGB 4 --oplogSize 1024 "${mongodb_flags[@]}"
 	done
 	wait_until run_mongodb_command "$3" "{replSetInitiate: {_id: \"$1\", members: [range(3) | {_id: ., host: \"127.0.0.1:\\($3 + .)\"}]}}"
 	wait_until run_mongodb_command "$3" '{replSetStepUp: 1}' # Saves the election timeout.
@@ -57,6 +57,7 @@ start_mongodb() {
 	# This enables the allocator's per-CPU caches, with which MongoDB does not start on Linux 6.19 or later.
 	printf '6.19\n%s\n' "$(uname -r)" | sort --version-sort --check=quiet || export GLIBC_TUNABLES=glibc.pthread.rseq=0
 	stop_signal=KILL # An orderly shutdown takes 15 s.
+	load_rate=200    # At a higher rate, open transactions pile up until they time out.
 	start_replica_set config --configsvr $((port + 1))
 	for ((index = 0; index < shard_count; index++)); do
 		start_replica_set "shard$index" --shardsvr $((port + 4 + 3 * index))

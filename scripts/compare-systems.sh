@@ -17,6 +17,7 @@
 #   PEAK_CLIENTS     closed-loop clients that find the highest rate (default: by target)
 #   RATES            transactions per second in the CPU runs (default "1000 5000 20000")
 #   LOAD_SECONDS     the length of a load, whose first second is not measured (default 5)
+#   VALUE_BYTES      the size of the rows in hot_row and cpu (default 0, which is only a balance)
 #   EDGECHASE_NODES  nodes of the edgechase cluster (default 5)
 #   MONGODB_SHARDS   2, 5 or 10 (default 2)
 #   SEED             the workload seed (default random)
@@ -27,7 +28,7 @@ peerbench=${PEERBENCH:-bin/peerbench}
 port=${PORT:-26257}
 load_seconds=${LOAD_SECONDS:-5}
 SEED=${SEED:-$RANDOM}
-table_flags=(--param table=account --param rows=400000)
+table_flags=(--param table=account --param rows=400000 --param "value_bytes=${VALUE_BYTES:-0}")
 # shellcheck source=scripts/compare-servers.sh
 source "$(dirname "$0")/compare-servers.sh"
 
@@ -70,10 +71,10 @@ run_bench() {
 # load_table creates the rows once. PostgreSQL's interactive form has its own table, which bench would fill row by row.
 load_table() {
 	[[ ! -v is_table_loaded ]] || return 0
-	run_bench "$load_form" 16 --workload load --param value_bytes=0 --rate 2000 --param balance=0 "${table_flags[@]}"
+	run_bench "$load_form" 16 --workload load --rate "$load_rate" --param balance=0 "${table_flags[@]}"
 	if [[ $target == postgres-* ]]; then
 		run_bench interactive 1 --workload load --param value_bytes=0 --param rows=1 # Creates the table.
-		psql --quiet "$url" -c "INSERT INTO edgechase_bench SELECT key::bytea, '0' FROM edgechase_balances" -c 'VACUUM ANALYZE'
+		psql --quiet "$url" -c "INSERT INTO edgechase_bench SELECT key::bytea, coalesce(document, '0') FROM edgechase_balances" -c 'VACUUM ANALYZE'
 	fi
 	is_table_loaded=1
 }
@@ -112,7 +113,7 @@ measure_cpu() {
 		done
 		for rate in ${RATES-1000 5000 20000}; do
 			((rate > highest_rate)) || measure_load "rate=$rate" "$form" 128 \
-				--workload gollard --param value_bytes=0 --param mean_wait=0s --param cycle_share=0 --param rebooking_share=0 --rate "$rate"
+				--workload gollard --param mean_wait=0s --param cycle_share=0 --param rebooking_share=0 --rate "$rate"
 		done
 	done
 }
@@ -163,7 +164,7 @@ if [[ $(ss --no-header --listening --tcp "sport >= :$port and sport < :$((port +
 fi
 (($# > 0)) || set -- edgechase postgres-1s postgres-1ms mongodb
 for target in "$@"; do (
-	directory=$(mktemp -d) process_ids=() stop_signal=TERM
+	directory=$(mktemp -d) process_ids=() stop_signal=TERM load_rate=2000
 	trap 'kill -s "$stop_signal" "${process_ids[@]}" 2>/dev/null || true; wait 2>/dev/null; rm -rf "$directory"' EXIT
 	case $target in
 	edgechase | mongodb | cockroach | postgres-*) "start_${target%%-*}" ;;

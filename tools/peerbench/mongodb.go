@@ -21,7 +21,7 @@ func makeID(key string) string { return fmt.Sprint(int(model.FindShard(key, idPr
 
 func makeFilter(key string) bson.M { return bson.M{"_id": makeID(key)} }
 
-type document struct {
+type mongoRow struct {
 	ID      string `bson:"_id"`
 	Balance int64  `bson:"balance"`
 }
@@ -53,11 +53,11 @@ func (d mongoDatabase) readBalances(ctx context.Context, keys []string) (map[str
 		}
 		filter["_id"] = bson.M{"$in": ids}
 	}
-	cursor, err := d.collection.Find(ctx, filter)
+	cursor, err := d.collection.Find(ctx, filter, options.Find().SetProjection(bson.M{"balance": 1}))
 	if err != nil {
 		return nil, err
 	}
-	var documents []document
+	var documents []mongoRow
 	err = cursor.All(ctx, &documents)
 	balances := map[string]int64{}
 	for _, found := range documents {
@@ -67,9 +67,9 @@ func (d mongoDatabase) readBalances(ctx context.Context, keys []string) (map[str
 }
 
 func (d mongoDatabase) insertRows(ctx context.Context, keys []string) error {
-	var documents []document
+	var documents []mongoRow
 	for _, key := range keys {
-		documents = append(documents, document{ID: makeID(key)})
+		documents = append(documents, mongoRow{ID: makeID(key)})
 	}
 	if _, err := d.collection.InsertMany(ctx, documents, options.InsertMany().SetOrdered(false)); !mongo.IsDuplicateKeyError(err) {
 		return err

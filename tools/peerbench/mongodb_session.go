@@ -36,7 +36,7 @@ func (s *mongoSession) lockRow(ctx context.Context, key string, mode model.Mode)
 	if ctx, err = s.enterTransaction(ctx); err != nil {
 		return 0, false, err
 	}
-	var found document
+	var found mongoRow
 	if mode == model.Exclusive && s.database.form == formInteractive {
 		// Only a statement that changes a document locks it.
 		err = s.database.collection.FindOneAndUpdate(ctx, makeFilter(key), bson.M{"$inc": bson.M{"locks": 1}}).Decode(&found)
@@ -69,12 +69,20 @@ func (s *mongoSession) commitAccesses(ctx context.Context, accesses []access) (e
 
 func (s *mongoSession) makeUpdates(accesses []access) (updates []mongo.WriteModel) {
 	for _, row := range accesses {
-		if row.getDelta() == 0 {
+		if row.getDelta() == 0 && row.document == nil {
 			continue
 		}
-		update := bson.M{"$set": bson.M{"balance": row.newBalance}}
+		update, fields := bson.M{}, bson.M{}
 		if s.database.form == formPipelined {
-			update = bson.M{"$inc": bson.M{"balance": row.getDelta()}}
+			update["$inc"] = bson.M{"balance": row.getDelta()}
+		} else {
+			fields["balance"] = row.newBalance
+		}
+		if row.document != nil {
+			fields["document"] = row.document
+		}
+		if len(fields) > 0 {
+			update["$set"] = fields
 		}
 		updates = append(updates, mongo.NewUpdateOneModel().SetFilter(makeFilter(row.key)).SetUpdate(update))
 	}

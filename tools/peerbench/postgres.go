@@ -24,7 +24,7 @@ func connectPostgres(ctx context.Context, url string) (database, error) {
 		return nil, err
 	}
 	_, err = pool.Exec(ctx, `CREATE TABLE IF NOT EXISTS edgechase_balances
-		(key text COLLATE "C" PRIMARY KEY, balance bigint NOT NULL) WITH (fillfactor = 70)`)
+		(key text COLLATE "C" PRIMARY KEY, balance bigint NOT NULL, document bytea) WITH (fillfactor = 70)`)
 	return postgresDatabase{pool}, err
 }
 
@@ -63,7 +63,8 @@ func (d postgresDatabase) commitAccesses(ctx context.Context, accesses []access)
 		if row.mode == model.Shared {
 			batch.Queue(`SELECT balance FROM edgechase_balances WHERE key = $1 FOR SHARE`, row.key)
 		} else {
-			batch.Queue(`UPDATE edgechase_balances SET balance = balance + $2 WHERE key = $1`, row.key, row.getDelta())
+			batch.Queue(`UPDATE edgechase_balances SET balance = balance + $2, document = coalesce($3, document) WHERE key = $1`,
+				row.key, row.getDelta(), row.document)
 		}
 	}
 	err := d.pool.SendBatch(ctx, &batch).Close()

@@ -10,9 +10,10 @@ import (
 	"github.com/edgechase/edgechase/client"
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/harness/bench"
+	"github.com/edgechase/edgechase/internal/harness/document"
 )
 
-// database is a table of integer balances.
+// database is a table of integer balances, each with an optional document.
 type database interface {
 	GetName() string
 	// readBalances runs outside a transaction. If keys is nil, it reads all rows.
@@ -35,6 +36,8 @@ type access struct {
 	key                    string
 	mode                   model.Mode
 	oldBalance, newBalance int64
+	// document replaces the row's document, unless it is nil. The final read checks only the balance.
+	document []byte
 }
 
 func (a access) getDelta() int64 { return a.newBalance - a.oldBalance }
@@ -117,12 +120,18 @@ func (t *transaction) findAccess(key string) int {
 }
 
 func (t *transaction) CommitWrites(ctx context.Context, writes []client.Write) error {
+	var decoder document.Decoder
 	for _, write := range writes {
-		balance, err := strconv.ParseInt(string(write.Row.Value), 10, 64)
+		digits := decoder.Decode(write.Key, write.Row.Value)
+		balance, err := strconv.ParseInt(string(digits), 10, 64)
 		if err != nil {
 			return addOutcome(err, client.ErrInvalidArgument)
 		}
-		t.accesses[t.findAccess(write.Key)].newBalance = balance
+		row := &t.accesses[t.findAccess(write.Key)]
+		row.newBalance = balance
+		if len(digits) < len(write.Row.Value) {
+			row.document = write.Row.Value
+		}
 	}
 	return t.session.commitAccesses(ctx, t.accesses)
 }

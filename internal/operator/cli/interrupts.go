@@ -42,8 +42,10 @@ func executeCommand(ctx context.Context, root *cobra.Command) error {
 // requireCleanup makes an interrupt wait for command, which is about to own processes, transactions or
 // temporary files. From then on, each of its blocking operations must end with its context.
 func requireCleanup(command *cobra.Command) {
-	needsCleanup, _ := command.Context().Value(cleanupFlagKey{}).(*atomic.Bool)
-	needsCleanup.Store(true)
+	// Another program runs NewExternalBenchCommand without executeCommand, and never abandons it.
+	if needsCleanup, canBeAbandoned := command.Context().Value(cleanupFlagKey{}).(*atomic.Bool); canBeAbandoned {
+		needsCleanup.Store(true)
+	}
 	// A write to a closed pipe now returns EPIPE instead of ending the process. Child processes would inherit signal.Ignore.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	command.SetOut(interruptible.NewWriter(command.Context(), command.OutOrStdout()))
