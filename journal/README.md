@@ -396,6 +396,7 @@ Add each new entry under its subject. A test in `internal/harness/manualtest` fa
 - [Side by side with a distributed peer](cockroachdb-comparison.md)
 - [Side by side with sharded MongoDB](mongodb-comparison.md)
 - [Side by side with PostgreSQL](postgresql-comparison.md)
+- [The comparison with rows of 1 KB](comparison-with-documents.md)
 
 ## Upgrades
 
