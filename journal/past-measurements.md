@@ -355,7 +355,7 @@ Dense graphs cost 6-15 detector messages per edge, and at most 4% more victims t
 
 ## Cycle lifetime against load
 
-![Lifetime against load](../docs/figures/lifetime-by-load.svg)
+![Lifetime against load](figures/lifetime-by-load.svg)
 
 `--param mix=planted,value_bytes=0`, whose victims need no fence, on the **second release;** one run of 12 s each.
 
@@ -369,7 +369,7 @@ A cycle of two takes at most eight hops and one sync: 0.65 ms at 29 µs a hop an
 
 ## Cycle lifetime against length
 
-![Lifetime against cycle length](../docs/figures/lifetime-by-length.svg)
+![Lifetime against cycle length](figures/lifetime-by-length.svg)
 
 Idle: `--workload rings --param size=N`. At peak, with small rows: `SECOND_LOAD='--workload rings --param size=N --rate 900 --duration 10s'`.
 Both were measured on the **first two releases.** The plot puts `gollard`'s own 2-6 member cycles at 3.
@@ -390,7 +390,7 @@ its cycle takes a hop for each member: in simulation, 15 times as many hops at 1
 
 ## Messages against depth
 
-![Messages against depth](../docs/figures/messages-by-depth.svg)
+![Messages against depth](figures/messages-by-depth.svg)
 
 Detector messages per wait, with `--workload chains --param depth=N --param order=ORDER`, on the **first release.** The targets are 16 at depth 300, and
 at most twice as many at depth 1,000 as at 100.
@@ -419,7 +419,7 @@ The targets are 85% of the best goodput, a p99 of 20 ms at twice the capacity, a
 
 ## Clusters of 4 to 900 machines
 
-![Throughput against machines](../docs/figures/throughput-by-machines.svg)
+![Throughput against machines](figures/throughput-by-machines.svg)
 
 Each point is the offered rate times the share that committed, retries included, in one 60 s run.
 Run `bench --part I/N --start-at TIME` on each generator. Each row is one run of 40 to 175 s on virtual machines behind a user-space tunnel.
