@@ -33,12 +33,14 @@ func (s *Store) handleCorruption(info pebble.DataCorruptionInfo) {
 // suspendCompaction keeps a compaction, and with it the damaged table, reserved until an import removes that
 // table. After a failure, Pebble would pick the same compaction before all others, and starve the intact shards.
 func (s *Store) suspendCompaction(info pebble.DataCorruptionInfo) {
+	reportDamage := func() (isLive bool) {
+		return !s.isRunning.Load() || s.reportTableDamage(parseShard(info.Bounds.Start), info.Path, info.Details)
+	}
+	isLive := reportDamage()
 	s.suspendedCompactionCount.Add(1)
 	defer s.suspendedCompactionCount.Add(-1)
-	for diskio.Sleep(s.closed, damagePollInterval) {
-		if s.isRunning.Load() && !s.reportTableDamage(parseShard(info.Bounds.Start), info.Path, info.Details) {
-			return
-		}
+	for isLive && diskio.Sleep(s.closed, damagePollInterval) {
+		isLive = reportDamage()
 	}
 }
 
