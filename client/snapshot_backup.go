@@ -9,8 +9,12 @@ import (
 	"github.com/edgechase/edgechase/internal/base/model"
 )
 
-// maxUnorderedAttempts precede a scan in key order, which is slower but which any replica can continue.
-const maxUnorderedAttempts = 2
+const (
+	// maxUnorderedAttempts precede a scan in key order, which is slower but which any replica can continue.
+	maxUnorderedAttempts = 2
+	// maxBackupPageBytes is the largest page that a node returns. A larger request would take the window of the other pages.
+	maxBackupPageBytes = 1 << 20
+)
 
 // ErrScanRestarted means that the replica that served Snapshot.ScanShardForBackup has failed.
 var ErrScanRestarted = errors.New("the scan of the shard starts again on another replica")
@@ -31,21 +35,42 @@ func (s *Snapshot) ScanShardForBackup(ctx context.Context, shard int) iter.Seq2[
 	}
 }
 
+// scanUnordered has a page in flight for each position that the node offers, so that their round trips overlap.
 func (s *Snapshot) scanUnordered(ctx context.Context, shard model.ShardID, visit func(KeyValue) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s.client.scanBudget.cursorCount.Add(1)
-	defer s.client.scanBudget.cursorCount.Add(-1)
-	request := &pb.ScanRowsRequest{Snapshot: s.token, Shard: new(uint32(shard)), Packed: true, IncludeRequestRecords: true, Unordered: true}
-	cursor := startCursor(func(int) scanPage {
-		request.MaxBytes = uint32(min(MaxReadBytes, s.client.scanBudget.getPageBytes()))
-		return s.readPage(ctx, shard, request)
-	})
-	for ; cursor.hasMore; cursor.rows = nil {
-		if err := cursor.refill(); err != nil {
-			return err
+	pages, isFinished := make(chan scanPage), make(chan struct{})
+	defer close(isFinished)
+	sendPages := func(position []byte) {
+		s.client.scanBudget.cursorCount.Add(1)
+		defer s.client.scanBudget.cursorCount.Add(-1)
+		request := &pb.ScanRowsRequest{
+			Snapshot: s.token, Shard: new(uint32(shard)), Packed: true, IncludeRequestRecords: true, Unordered: true, Position: position,
 		}
-		for _, row := range cursor.rows {
+		for hasMore := true; hasMore; {
+			request.MaxBytes = uint32(min(maxBackupPageBytes, s.client.scanBudget.getPageBytes()))
+			page := s.readPage(ctx, shard, request)
+			select {
+			case pages <- page:
+				hasMore = page.hasMore
+			case <-isFinished:
+				return
+			}
+		}
+	}
+	go sendPages(nil)
+	for senderCount := 1; senderCount > 0; {
+		page := <-pages
+		if page.err != nil {
+			return page.err
+		}
+		for _, position := range page.parallelPositions {
+			go sendPages(position)
+		}
+		if senderCount += len(page.parallelPositions); !page.hasMore {
+			senderCount--
+		}
+		for _, row := range page.rows {
 			if !visit(row) {
 				return nil
 			}

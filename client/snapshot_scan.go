@@ -62,6 +62,8 @@ type scanPage struct {
 	byteCount int
 	hasMore   bool
 	err       error
+	// parallelPositions is that of the first page of an unordered scan.
+	parallelPositions [][]byte
 }
 
 // isValueOmitted relies on readPage, which returns nil for an empty value, and an empty slice for an omitted one.
@@ -92,7 +94,7 @@ func (s *Snapshot) readPage(ctx context.Context, shard model.ShardID, request *p
 		return scanPage{err: ErrScanRestarted}
 	}
 	packedRows := model.RowList(response.PackedRows)
-	page := scanPage{rows: make([]KeyValue, 0, len(response.Rows)+packedRows.CountRows()), hasMore: response.HasMore}
+	page := scanPage{rows: make([]KeyValue, 0, len(response.Rows)+packedRows.CountRows()), hasMore: response.HasMore, parallelPositions: response.ParallelPositions}
 	addRow := func(key, value []byte) bool {
 		if len(value) == 0 {
 			value = nil

@@ -26,7 +26,7 @@ type RowView interface {
 // UnorderedScan returns each of its rows once, in the order in which the replica reads them fastest.
 type UnorderedScan interface {
 	// ReadPage passes done the next rows, which may be none although more follow. NextKey has no meaning.
-	// It must not be called again before done, or after an error.
+	// Calls may overlap, but must not follow an error.
 	ReadPage(limit PageLimit, done func(RowPage, error))
 	// Close may precede the done of ReadPage, whose arguments then have no meaning.
 	Close()

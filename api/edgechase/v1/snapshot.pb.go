@@ -468,9 +468,12 @@ type ScanRowsResponse struct {
 	// With unordered: where the next page starts.
 	Position []byte `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
 	// With unordered: the replica that served the earlier pages cannot continue. Discard their rows, and start again.
-	Interrupted   bool `protobuf:"varint,7,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Interrupted bool `protobuf:"varint,7,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	// With unordered, in a first page that has_more: further positions, to keep several pages in flight. Each row comes at only one of them
+	// or at position. Use any of them, and follow each that you use, and position, until has_more is false.
+	ParallelPositions [][]byte `protobuf:"bytes,8,rep,name=parallel_positions,json=parallelPositions,proto3" json:"parallel_positions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ScanRowsResponse) Reset() {
@@ -550,6 +553,13 @@ func (x *ScanRowsResponse) GetInterrupted() bool {
 		return x.Interrupted
 	}
 	return false
+}
+
+func (x *ScanRowsResponse) GetParallelPositions() [][]byte {
+	if x != nil {
+		return x.ParallelPositions
+	}
+	return nil
 }
 
 // RenewSnapshotRequest names a snapshot.
@@ -757,7 +767,7 @@ const file_edgechase_v1_snapshot_proto_rawDesc = "" +
 	"\tunordered\x18\n" +
 	" \x01(\bR\tunordered\x12\x1a\n" +
 	"\bposition\x18\v \x01(\fR\bpositionB\b\n" +
-	"\x06_shard\"\xfb\x01\n" +
+	"\x06_shard\"\xaa\x02\n" +
 	"\x10ScanRowsResponse\x12*\n" +
 	"\x04rows\x18\x01 \x03(\v2\x16.edgechase.v1.KeyValueR\x04rows\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x1f\n" +
@@ -768,7 +778,8 @@ const file_edgechase_v1_snapshot_proto_rawDesc = "" +
 	"\fnode_time_us\x18\x05 \x01(\x04R\n" +
 	"nodeTimeUs\x12\x1a\n" +
 	"\bposition\x18\x06 \x01(\fR\bposition\x12 \n" +
-	"\vinterrupted\x18\a \x01(\bR\vinterrupted\"2\n" +
+	"\vinterrupted\x18\a \x01(\bR\vinterrupted\x12-\n" +
+	"\x12parallel_positions\x18\b \x03(\fR\x11parallelPositions\"2\n" +
 	"\x14RenewSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\"\x17\n" +
 	"\x15RenewSnapshotResponse\"0\n" +

@@ -223,6 +223,15 @@ func (m *ScanRowsResponse) CloneVT() *ScanRowsResponse {
 		copy(tmpBytes, rhs)
 		r.Position = tmpBytes
 	}
+	if rhs := m.ParallelPositions; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.ParallelPositions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -707,6 +716,15 @@ func (m *ScanRowsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ParallelPositions) > 0 {
+		for iNdEx := len(m.ParallelPositions) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ParallelPositions[iNdEx])
+			copy(dAtA[i:], m.ParallelPositions[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ParallelPositions[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
 	if m.Interrupted {
 		i--
 		if m.Interrupted {
@@ -1094,6 +1112,12 @@ func (m *ScanRowsResponse) SizeVT() (n int) {
 	}
 	if m.Interrupted {
 		n += 2
+	}
+	if len(m.ParallelPositions) > 0 {
+		for _, b := range m.ParallelPositions {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2314,6 +2338,38 @@ func (m *ScanRowsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Interrupted = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParallelPositions", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ParallelPositions = append(m.ParallelPositions, make([]byte, postIndex-iNdEx))
+			copy(m.ParallelPositions[len(m.ParallelPositions)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3742,6 +3798,37 @@ func (m *ScanRowsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Interrupted = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParallelPositions", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ParallelPositions = append(m.ParallelPositions, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,9 +10,15 @@ import (
 // maxUnorderedScans bounds the unordered scans of one view. One more ends the oldest.
 const maxUnorderedScans = 4
 
-// unorderedScan serves the pages of a storage.UnorderedScan, whose order only this replica knows. It can repeat the last page.
+// unorderedScan serves the pages of a storage.UnorderedScan, whose order only this replica knows.
 type unorderedScan struct {
-	rows storage.UnorderedScan
+	rows     storage.UnorderedScan
+	id       wire.CallID
+	branches [wire.ScanBranchCount]scanBranch
+}
+
+// scanBranch has one page of an unorderedScan in flight, and can repeat its last page.
+type scanBranch struct {
 	// position follows lastPage.
 	position wire.ScanPosition
 	lastPage storage.RowPage
@@ -26,8 +32,11 @@ func (v *snapshotViews) findScan(view *snapshotView, request *wire.SnapshotRead)
 	if isStart {
 		position = wire.ScanPosition{Node: v.context.Node, Scan: request.Call}
 	}
+	if position.Node != v.context.Node || position.Branch < 0 || position.Branch >= wire.ScanBranchCount {
+		return nil
+	}
 	for _, scan := range view.scans {
-		if scan.position.Node == position.Node && scan.position.Scan == position.Scan {
+		if scan.id == position.Scan {
 			return scan
 		}
 	}
@@ -37,7 +46,10 @@ func (v *snapshotViews) findScan(view *snapshotView, request *wire.SnapshotRead)
 	if len(view.scans) == maxUnorderedScans {
 		view.closeScan(view.scans[0])
 	}
-	scan := &unorderedScan{rows: view.rows.OpenUnorderedScan(makeKeyRanges(request)[0]), position: position}
+	scan := &unorderedScan{rows: view.rows.OpenUnorderedScan(makeKeyRanges(request)[0]), id: position.Scan}
+	for index := range scan.branches {
+		scan.branches[index].position = wire.ScanPosition{Node: position.Node, Scan: scan.id, Branch: index}
+	}
 	view.scans = append(view.scans, scan)
 	return scan
 }
@@ -48,39 +60,44 @@ func (v *snapshotView) closeScan(scan *unorderedScan) {
 }
 
 func (v *snapshotViews) readUnordered(view *snapshotView, from caller, request *wire.SnapshotRead, limit storage.PageLimit) {
-	scan, rowCount := v.findScan(view, request), request.Position.RowCount
+	scan := v.findScan(view, request)
+	if scan == nil {
+		from.sendReply(wire.CallReply{Status: wire.StatusInterrupted})
+		return
+	}
+	branch, rowCount := &scan.branches[request.Position.Branch], request.Position.RowCount
 	switch {
-	case scan != nil && rowCount == scan.position.RowCount && scan.reader != nil:
-		scan.reader = &from
-	case scan != nil && rowCount == scan.position.RowCount:
-		v.readNextPage(view, scan, from, limit)
-	case scan != nil && rowCount == scan.position.RowCount-scan.lastPage.RowCount:
-		from.sendReply(scan.makeReply())
+	case rowCount == branch.position.RowCount && branch.reader != nil:
+		branch.reader = &from
+	case rowCount == branch.position.RowCount:
+		branch.reader = &from
+		v.readNextPage(view, scan, branch, limit)
+	case rowCount == branch.position.RowCount-branch.lastPage.RowCount:
+		from.sendReply(branch.makeReply())
 	default:
 		from.sendReply(wire.CallReply{Status: wire.StatusInterrupted})
 	}
 }
 
-func (v *snapshotViews) readNextPage(view *snapshotView, scan *unorderedScan, from caller, limit storage.PageLimit) {
-	scan.reader = &from
+func (v *snapshotViews) readNextPage(view *snapshotView, scan *unorderedScan, branch *scanBranch, limit storage.PageLimit) {
 	startTime := v.context.Now()
 	scan.rows.ReadPage(limit, func(page storage.RowPage, err error) {
-		reader := scan.reader
-		switch scan.reader = nil; {
+		reader := branch.reader
+		switch branch.reader = nil; {
 		case !slices.Contains(view.scans, scan):
 			reader.sendReply(wire.CallReply{Status: wire.StatusInterrupted})
 		case err != nil:
 			view.closeScan(scan)
 			reader.sendReply(wire.CallReply{Status: wire.StatusDamaged})
 		default:
-			scan.lastPage, scan.position.RowCount = page, scan.position.RowCount+page.RowCount
-			reply := scan.makeReply()
+			branch.lastPage, branch.position.RowCount = page, branch.position.RowCount+page.RowCount
+			reply := branch.makeReply()
 			reply.ReadDuration = v.context.Now() - startTime
 			reader.sendReply(reply)
 		}
 	})
 }
 
-func (s *unorderedScan) makeReply() wire.CallReply {
-	return wire.CallReply{Rows: s.lastPage.Rows, HasMore: s.lastPage.HasMore, NextRowBytes: s.lastPage.NextRowBytes, Position: s.position}
+func (b *scanBranch) makeReply() wire.CallReply {
+	return wire.CallReply{Rows: b.lastPage.Rows, HasMore: b.lastPage.HasMore, NextRowBytes: b.lastPage.NextRowBytes, Position: b.position}
 }

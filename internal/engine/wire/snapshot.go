@@ -160,18 +160,31 @@ type SnapshotRead struct {
 	Position    ScanPosition
 }
 
+// ScanBranchCount is the number of pages that an unordered scan can have in flight.
+const ScanBranchCount = 3
+
 // ScanPosition identifies the next row of an unordered scan, which only one replica can continue. It is zero at the start.
 type ScanPosition struct {
 	Node model.NodeID
 	// Scan is the call that has started it.
-	Scan     CallID
-	RowCount int
+	Scan CallID
+	// Branch selects one of the scan's sequences of pages, which divide its rows in the order of their requests. RowCount counts those of that branch.
+	Branch, RowCount int
+}
+
+// ListOtherBranches returns the start of each branch of the scan but the first.
+func (p *ScanPosition) ListOtherBranches() (starts []ScanPosition) {
+	for branch := 1; branch < ScanBranchCount; branch++ {
+		starts = append(starts, ScanPosition{Node: p.Node, Scan: p.Scan, Branch: branch})
+	}
+	return starts
 }
 
 // Code implements codec.Value.
 func (p *ScanPosition) Code(c *codec.Codec) {
 	codec.Int(c, &p.Node)
 	codec.Fixed64(c, &p.Scan)
+	codec.Int(c, &p.Branch)
 	codec.Int(c, &p.RowCount)
 }
 

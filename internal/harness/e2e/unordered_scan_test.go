@@ -101,12 +101,24 @@ func TestUnorderedScanRepeatsOnlyItsLastPageAndRefusesBadRequests(t *testing.T) 
 		return page
 	}
 	first := readPage(nil)
+	selectBranch := func(branch int) []byte {
+		var position wire.ScanPosition
+		require.NoError(t, codec.Unmarshal(first.Position, &position))
+		position.Branch = branch
+		return codec.Marshal(&position)
+	}
 	second := readPage(first.Position)
 	require.NotEqual(t, first.PackedRows, second.PackedRows)
 	require.Equal(t, second.PackedRows, readPage(first.Position).PackedRows)
+	require.Len(t, first.ParallelPositions, wire.ScanBranchCount-1)
+	require.Empty(t, second.ParallelPositions)
+	parallel := readPage(first.ParallelPositions[0])
+	require.NotContains(t, [][]byte{nil, first.PackedRows, second.PackedRows}, parallel.PackedRows)
 	require.False(t, readPage(second.Position).Interrupted)
+	require.Equal(t, parallel.PackedRows, readPage(first.ParallelPositions[0]).PackedRows)
 	for _, position := range [][]byte{
 		first.Position, codec.Marshal(&wire.ScanPosition{Node: 2, RowCount: -1}), codec.Marshal(&wire.ScanPosition{Node: model.MaxNodeID}),
+		selectBranch(-1), selectBranch(wire.ScanBranchCount),
 	} {
 		page := readPage(position)
 		require.True(t, page.Interrupted && page.HasMore && len(page.PackedRows) == 0)

@@ -21,6 +21,7 @@ var (
 	counterClusterSnapshots  = declareCounter("snapshot: all shards read")
 	counterTagSnapshots      = declareCounter("snapshot: one tag read")
 	counterUnorderedScans    = declareCounter("snapshot: shard read by an unordered scan of several pages")
+	counterParallelScans     = declareCounter("snapshot: rows read by a further branch of an unordered scan")
 	counterSurvivedSnapshots = declareCounter("snapshot: read completely despite a fault")
 	counterMissingSnapshots  = declareCounter("snapshot: expired or lost")
 )
@@ -135,10 +136,17 @@ func (r *snapshotReader) readPage(shardIndex int, startAfter string, rows map[st
 	if request.Keys == nil && startAfter == "" && request.MaxRows%3 == 0 {
 		request.IsUnordered = true
 	}
-	r.sendRead(shardIndex, request, keys, rows)
+	r.sendRead(shardIndex, request, keys, rows, &scanProgress{branchCount: 1})
 }
 
-func (r *snapshotReader) sendRead(shardIndex int, request wire.SnapshotRead, keys []string, rows map[string][]byte) {
+// scanProgress is shared by the branches of an unordered scan.
+type scanProgress struct {
+	// branchCount counts those that have not ended.
+	branchCount int
+	hasFailed   bool
+}
+
+func (r *snapshotReader) sendRead(shardIndex int, request wire.SnapshotRead, keys []string, rows map[string][]byte, progress *scanProgress) {
 	shard, startAfter := r.shards[shardIndex], string(request.StartAfter)
 	delay := r.random.drawLogUniform(r.plan.networkLatency, 500*time.Millisecond)
 	r.callDriver(drawElement(r.random, r.nodes), delay, func(driver *snapshot.Driver) {
@@ -146,6 +154,10 @@ func (r *snapshotReader) sendRead(shardIndex int, request wire.SnapshotRead, key
 			driver.Renew(r.id, r.shards, func(*snapshot.Failure) {})
 		}
 		driver.Read(shard, request, func() bool { return false }, func(reply *wire.CallReply) {
+			if progress.hasFailed {
+				return
+			}
+			progress.hasFailed = reply.Status != wire.StatusOK
 			for key, value := range reply.Rows.ListRows {
 				if request.IsUnordered && rows[string(key)] != nil {
 					r.reportViolation(verify.P5, "an unordered scan of snapshot %s repeats the row %q", r.id, key)
@@ -157,12 +169,21 @@ func (r *snapshotReader) sendRead(shardIndex int, request wire.SnapshotRead, key
 			case reply.Status == wire.StatusInterrupted:
 				r.readPage(shardIndex, "", map[string][]byte{})
 			case reply.Status == wire.StatusOK && reply.HasMore && request.IsUnordered:
-				request.Position = reply.Position
-				r.sendRead(shardIndex, request, keys, rows)
+				positions := []wire.ScanPosition{reply.Position}
+				if request.Position.Node == 0 && request.MaxRows%2 == 1 {
+					positions = append(positions, reply.Position.ListOtherBranches()...)
+				}
+				progress.branchCount += len(positions) - 1
+				for _, request.Position = range positions {
+					r.sendRead(shardIndex, request, keys, rows, progress)
+				}
 			case reply.Status != wire.StatusOK:
 				r.checkFailure(shard, reply.Status)
 			case reply.HasMore:
 				r.readPage(shardIndex, startAfter, rows)
+			case progress.branchCount > 1:
+				progress.branchCount--
+				r.coverage.incrementIf(request.Position.Branch > 0 && reply.Position.RowCount > 0, counterParallelScans)
 			default:
 				if r.recordReads(keys, rows); r.consumer != nil {
 					r.consumer.baseRows[shard] = rows

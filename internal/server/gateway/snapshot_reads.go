@@ -200,9 +200,15 @@ func (s *snapshotService) scanUnordered(ctx context.Context, request *pb.ScanRow
 	if err != nil {
 		return nil, err
 	}
-	return &pb.ScanRowsResponse{
+	response := &pb.ScanRowsResponse{
 		PackedRows: page.rows, HasMore: page.hasMore || page.isInterrupted, Position: codec.Marshal(&page.position), Interrupted: page.isInterrupted,
-	}, nil
+	}
+	if len(request.Position) == 0 && page.hasMore {
+		for _, position := range page.position.ListOtherBranches() {
+			response.ParallelPositions = append(response.ParallelPositions, codec.Marshal(&position))
+		}
+	}
+	return response, nil
 }
 
 func (s *snapshotService) scanShard(ctx context.Context, shard model.ShardID, request wire.SnapshotRead, isPacked bool) (*pb.ScanRowsResponse, error) {

@@ -18,8 +18,8 @@ import (
 const (
 	// A batch ends at scanBatchBytes, or after maxSkippedRowCount rows of the tables, which take about 10 ms.
 	scanBatchBytes, maxSkippedRowCount = 256 << 10, 32 << 10
-	// scanBatchCount batches are read while the previous page is transferred.
-	scanBatchCount = 4
+	// scanBatchCount batches are read while the previous pages are transferred. They fill three pages of 1 MiB.
+	scanBatchCount = 12
 	// minLiveSetBytes is what a scan takes even if the memory for read-ahead is used up.
 	minLiveSetBytes = 4 << 20
 
@@ -50,8 +50,9 @@ type unorderedScan struct {
 	closed    chan struct{}
 	closeOnce sync.Once
 	producer  sync.WaitGroup
-	// unread is the rest of the batch that the last page has ended in.
-	unread model.RowList
+	// unread is the rest of the batch that the last page has ended in. It belongs to pageMutex.
+	unread    model.RowList
+	pageMutex sync.Mutex
 
 	// These belong to the producer.
 	batch     model.RowList
@@ -83,6 +84,8 @@ func (s *unorderedScan) ReadPage(limit storage.PageLimit, done func(storage.RowP
 
 // fillPage ends page early after a short batch, so that a page takes little time even if the scan finds no rows.
 func (s *unorderedScan) fillPage(page *storage.RowPage, limit storage.PageLimit) error {
+	s.pageMutex.Lock()
+	defer s.pageMutex.Unlock()
 	for isShort := false; ; {
 		for key, value := range s.unread.ListRows {
 			if !page.AddRow(key, value, limit) {

@@ -107,7 +107,7 @@ func TestUnorderedScanFailsAtDamage(t *testing.T) {
 func TestAbandonedUnorderedScanReleasesItsFilesAndMemory(t *testing.T) {
 	t.Parallel()
 	rows := openLargeRows(t, vfs.Default)
-	rows.loadRows(4000) // The scan cannot end, because its batches do not hold all rows.
+	rows.loadRows(8000) // The scan cannot end, because its batches do not hold all rows.
 	view := rows.replica.OpenRowView()
 	scan := view.OpenUnorderedScan(allKeys)
 	rows.AwaitCallback(func(done func()) {
