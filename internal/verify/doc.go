@@ -105,7 +105,8 @@
 //   - Completeness: each write of a commit between a consumer's first and last snapshot arrives once. The event logs
 //     decide whether an unknown outcome is a commit; otherwise all of its writes arrive, or none.
 //   - Content: each change has the value or delta that its transaction sent, and that transaction has not failed. A
-//     writer without a history is unverified if the logs show its commit, and otherwise a violation.
+//     writer without a history is unverified if the logs show its commit, or a crash may have lost that record and it
+//     was no deadlock victim. Otherwise it is a violation.
 //   - Order: each writer had read the value of the row's previous change. Commit times ascend within a row, except
 //     among increments, whose sums must add up.
 //   - Whole transactions: a transaction has one commit time, which lies within its attempt if the clocks agree. No

@@ -142,7 +142,15 @@ func buildUnacknowledgedWrite(logged model.Outcome, receivedCount int, editAttem
 }
 
 func TestChangesWithoutAnAcknowledgmentAreCheckedAgainstTheLogs(t *testing.T) {
-	keepAttempt := func(*history.Attempt) {}
+	keepAttempt, omitWrites := func(*history.Attempt) {}, func(a *history.Attempt) { a.Writes = nil }
+	buildWithoutReleases := func(hasCrash bool) func(*scenario) {
+		return func(s *scenario) {
+			buildUnacknowledgedWrite(model.OutcomeCommitted, 2, omitWrites)(s)
+			if s.deleteRecords(func(record eventlog.Record) bool { return record.Type == eventlog.Release }); hasCrash {
+				s.tearLog(1)
+			}
+		}
+	}
 	for name, test := range map[string]struct {
 		build func(*scenario)
 		// expectedCounts are those of the consumer's violations and unverified findings.
@@ -153,7 +161,10 @@ func TestChangesWithoutAnAcknowledgmentAreCheckedAgainstTheLogs(t *testing.T) {
 		"no commit":             {buildUnacknowledgedWrite(model.OutcomeLockLost, 0, keepAttempt), [2]int{}},
 		"half of a commit":      {buildUnacknowledgedWrite(model.OutcomeLockLost, 1, keepAttempt), [2]int{1, 0}},
 		"attempt without an ID": {buildUnacknowledgedWrite(model.OutcomeCommitted, 2, func(a *history.Attempt) { a.Txn = model.TxnID{} }), [2]int{}},
-		"another writer":        {buildUnacknowledgedWrite(model.OutcomeCommitted, 2, func(a *history.Attempt) { a.Writes = nil }), [2]int{0, 2}},
+		"another writer":        {buildUnacknowledgedWrite(model.OutcomeCommitted, 2, omitWrites), [2]int{0, 2}},
+
+		"another writer without a logged commit":       {buildWithoutReleases(false), [2]int{2, 0}},
+		"another writer whose record a crash has lost": {buildWithoutReleases(true), [2]int{0, 2}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(nil)

@@ -15,6 +15,7 @@ import (
 	"github.com/edgechase/edgechase/internal/verify/report"
 	"github.com/edgechase/edgechase/internal/verify/source"
 	"github.com/edgechase/edgechase/internal/verify/steady"
+	"github.com/edgechase/edgechase/internal/verify/survey"
 )
 
 // consumer builds a copy of the store from one consumer's records, and checks each change against it.
@@ -167,13 +168,16 @@ func (c *consumer) checkUnrecordedWriter(change *history.Change, keyHash uint64)
 	f := c.newViolation([]model.TxnID{txn}, "got a change of key %q by %s, whose commit no history has", key, txn)
 	c.unrecordedWrites[keyHash]++
 	mayBeAnonymous := c.unrecordedWrites[keyHash] <= c.anonymousWrites[keyHash]
+	timestamp := steady.ConvertToTimestamp(change.CommitTimestamp)
+	mayLackRecord := c.survey.MayLackRecords(timestamp) || c.survey.HasTornTail(timestamp+model.Timestamp(survey.RecoveryMargin))
 	f.Review = func(f *findings.Finding, evidence *findings.Evidence) {
 		// A crash can lose the record of a commit, but not that of a deadlock.
-		if mayBeAnonymous && !evidence.HasRecord(txn, func(record findings.NodeRecord) bool { return record.Type == eventlog.Abort }) {
+		isVictim := evidence.HasRecord(txn, func(record findings.NodeRecord) bool { return record.Type == eventlog.Abort })
+		if mayBeAnonymous && !isVictim {
 			f.Severity = findings.SeveritySuspect
 			return
 		}
-		f.MarkUnverifiedIf(evidence.HasRecord(txn, func(record findings.NodeRecord) bool {
+		f.MarkUnverifiedIf(mayLackRecord && !isVictim || evidence.HasRecord(txn, func(record findings.NodeRecord) bool {
 			return record.Type == eventlog.Release && record.Outcome == model.OutcomeCommitted
 		}))
 	}

@@ -74,6 +74,9 @@ func (c *Collection) Add(f *Finding) {
 		limit = maxSuspects
 	}
 	if c.keptCounts[class] >= limit {
+		if f.Review != nil { // Its review might have withdrawn it.
+			f.Severity, class.severity = SeveritySuspect, SeveritySuspect
+		}
 		c.omittedCounts[class]++
 		c.groups.addFinding(f, c.Faults)
 		return
