@@ -182,6 +182,10 @@ func (r *Reader) readCommand(kind stored.Kind, txn model.TxnID, body []byte, bou
 		return r.readCut(txn, body)
 	case stored.SealSnapshot:
 		return r.readSeal(txn)
+	case stored.Open:
+		if r.cut != nil && r.cut.includedTxns != nil { // Only the epoch of a cut seals it, and the cursor was returned after that seal.
+			return ErrDiverged
+		}
 	case stored.Restore:
 		var step stored.RestoreStep
 		if err := r.codec.Decode(body, &step); err != nil || len(step.Rows) > 0 {

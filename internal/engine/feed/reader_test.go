@@ -268,6 +268,22 @@ func TestReaderRefusesAGap(t *testing.T) {
 	}
 }
 
+func TestReaderRefusesTheCursorOfAnUndoneSeal(t *testing.T) {
+	for hasSeal, expected := range map[bool]error{true: nil, false: ErrDiverged} {
+		var log testLog
+		log.addCommand(stored.CutSnapshot, 1, &stored.Cut{})
+		start := MakeStartPositions([]wire.FeedStart{{ScanIndex: 1, CutIndex: 1, CutBound: log.getNextBound()}})[0]
+		if log.endEntry(); hasSeal {
+			log.addCommand(stored.SealSnapshot, 1, nil)
+			log.endEntry()
+		}
+		log.addCommand(stored.Open, 0, &stored.OpenBody{Term: 2})
+		log.endEntry()
+		_, err := log.readPage(newTestReader(wire.FeedSelection{}, start), maxPageBytes, 2*len(log.entries))
+		require.ErrorIs(t, err, expected)
+	}
+}
+
 // Both logs have the same commands, and entries without a clock bound. From divergedIndex on, their bounds differ.
 func TestReaderRefusesExactlyThePositionsAfterADivergence(t *testing.T) {
 	const entryCount, divergedIndex = 12, 7

@@ -214,7 +214,7 @@ func (c *scan) continueRead() {
 
 var (
 	errNeedsCredit = errors.New("a poll does not read the disk")
-	errBehind      = errors.New("the log ends before the position")
+	errBehind      = errors.New("the replica lacks the entry or the recovery before the position")
 	errRecovered   = errors.New("a recovery has lost entries")
 )
 
@@ -225,9 +225,9 @@ func (c *scan) readSlice() (isAtEnd bool, _ error) {
 	switch lossTerm, position := c.source.replica.GetLossTerm(), &c.request.Position; {
 	case lossTerm > position.LossTerm && !seededbug.IsActive(seededbug.IgnoreRecovery):
 		return false, errRecovered
-	case lossTerm == position.LossTerm && !c.log.HasAppended(position.Index-1):
+	case lossTerm < position.LossTerm || !c.log.HasAppended(position.Index-1):
 		return false, errBehind
-	case lossTerm < position.LossTerm || !c.log.HasApplied(position.Index-1):
+	case !c.log.HasApplied(position.Index - 1):
 		return false, retention.ErrNotApplied
 	}
 	for maxWork, hasDiskSlot := c.reader.WorkCount+maxSliceWork, false; c.reader.WorkCount < maxWork && c.page.NextBytes == 0; {

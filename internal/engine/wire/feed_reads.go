@@ -91,7 +91,7 @@ const (
 	FeedNotHosted
 	// FeedNotRetained means that the replica lacks the entries. Another may have them.
 	FeedNotRetained
-	// FeedBehind means that the replica's log ends before the position.
+	// FeedBehind means that the replica's log ends before the position, or that it has not applied the recovery of its LossTerm.
 	FeedBehind
 	// FeedRecovered and FeedRestored mean that the rows are no longer the result of the changes.
 	FeedRecovered

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/client"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // readFirstChanges returns the first batch with a change, of a stream of its own.
@@ -86,15 +85,9 @@ func TestCursorExpiresAfterARollbackOfARecovery(t *testing.T) {
 	_, cursor := f.copySnapshot(t)
 	rollBack()
 	f.commitOnce(t, client.Put(lastKey, nil))
-
-	ctx, cancel := context.WithTimeout(t.Context(), 2*f.Config.Timers.Unavailable)
-	defer cancel()
-	var batch client.ChangeBatch
-	var err error
-	for batch, err = range f.store.ReadChanges(ctx, client.ChangeOptions{Cursor: cursor}) {
-		require.Empty(t, batch.Changes)
-	}
-	knownissue.ExpectFailure(t, "a cursor after a rollback of a recovery", func(t require.TestingT) { require.ErrorIs(t, err, client.ErrCursorExpired) })
+	_, err := f.readFirstChanges(t, client.ChangeOptions{Cursor: cursor})
+	require.ErrorIs(t, err, client.ErrCursorExpired)
+	require.ErrorContains(t, err, "older copies")
 }
 
 func TestConsumerOfOneBatchPerStreamGetsAResolvedTime(t *testing.T) {
