@@ -183,13 +183,31 @@ func (f *fixture) waitUntilHealthy(t *testing.T) {
 
 // putLargeRows writes count random values of the largest size to the shard 0, and then lastKey.
 func (f *fixture) putLargeRows(t *testing.T, count int) {
-	value := make([]byte, client.MaxValueBytes)
 	for index := range count {
-		_, _ = cryptorand.Read(value)
-		_, err := f.store.RunSteps(t.Context(), client.TxnOptions{}, client.Put(fmt.Sprint("{0}large/", index), value))
-		require.NoError(t, err)
+		f.putLargeRow(t, index)
 	}
 	f.commitOnce(t, client.Put(lastKey, []byte("0")))
+}
+
+func (f *fixture) putLargeRow(t *testing.T, index int) {
+	value := make([]byte, client.MaxValueBytes)
+	_, _ = cryptorand.Read(value)
+	_, err := f.store.RunSteps(t.Context(), client.TxnOptions{}, client.Put(fmt.Sprint("{0}large/", index), value))
+	require.NoError(t, err)
+}
+
+// writeUntilTheStreamBlocks writes large rows one at a time, until the only stream has not read the last for a second. It returns their number.
+func (f *fixture) writeUntilTheStreamBlocks(t *testing.T, maxRowCount int) (rowCount int) {
+	for sentCount := 0; sentCount == rowCount; rowCount++ {
+		require.Less(t, rowCount, maxRowCount, "the stream of a stopped consumer keeps reading")
+		f.putLargeRow(t, rowCount)
+		deadline := time.Now().Add(time.Second)
+		f.waitForStats(t, func(stats *engine.Stats) bool {
+			sentCount = int(stats.Feed.SentChanges)
+			return sentCount > rowCount || time.Now().After(deadline)
+		})
+	}
+	return rowCount
 }
 
 func TestOldCursorIsReadFromTheReplicaThatRetainsIt(t *testing.T) {
@@ -237,10 +255,13 @@ func TestStoppedConsumerExpiresInsteadOfFillingTheDisk(t *testing.T) {
 	defer stop()
 	_, err, _ := next()
 	require.NoError(t, err)
-	f.waitForStats(t, func(stats *engine.Stats) bool { return stats.ChangeStreams == 1 })
-	f.putLargeRows(t, 100)
-	// The stream may have ended: if the writes outrun it, its cursor expires before its window is full.
-	f.waitForStats(t, func(stats *engine.Stats) bool { return stats.Feed.SentChanges < 20 })
+	const maxSentCount = 20
+	for index := f.writeUntilTheStreamBlocks(t, maxSentCount); index < 100; index++ {
+		f.putLargeRow(t, index)
+	}
+	f.waitForStats(t, func(stats *engine.Stats) bool {
+		return stats.ChangeStreams == 1 && stats.Feed.SentChanges < maxSentCount
+	})
 	for _, node := range f.ListNodeIDs() {
 		require.Eventually(t, func() bool {
 			status, err := f.admin.GetNodeStatus(t.Context(), node)
