@@ -17,5 +17,6 @@ const (
 	UncorrectedSum     Bug = "uncorrected-sum"      // P5: a sum before the seal lacks the included deltas that follow it
 	ResolvePastPrepare Bug = "resolve-past-prepare" // P5: the resolved timestamp ignores the open prepares
 	IgnoreRecovery     Bug = "ignore-recovery"      // P5: a cursor continues after a recovery that has lost entries
+	NoRetainedChanges  Bug = "no-retained-changes"  // liveness: a replica keeps no entries for the feed, so cursors expire early
 	SkipMissingEntries Bug = "skip-missing-entries" // P5: a replica skips the entries that it has not retained
 )

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/base/seededbug"
 	"github.com/edgechase/edgechase/internal/engine/feed"
 	"github.com/edgechase/edgechase/internal/engine/replication/retention"
 	"github.com/edgechase/edgechase/internal/engine/wire"
@@ -30,7 +31,7 @@ func (s *Set) GetFeedStats() feed.SourceStats { return s.feedSources.Stats }
 
 // GetRetainedLogBytes implements replication.StateMachine.
 func (r *replica) GetRetainedLogBytes() int64 {
-	if !r.state.isFeedEnabled() {
+	if !r.state.isFeedEnabled() || seededbug.IsActive(seededbug.NoRetainedChanges) {
 		return 0
 	}
 	return r.cluster.Limits.ChangeLogMiB << 20

@@ -72,7 +72,9 @@ func (f *faultInjector) damageRows(*node) ([]*node, func()) {
 	}
 	for shard, leader := range f.findLeaders() {
 		leader.disk.DamageRows(model.ShardID(shard), f.random.Rand)
-		leader.disk.DamageRetainedLog(model.ShardID(shard), f.random.Rand)
+		if leader.disk.DamageRetainedLog(model.ShardID(shard), f.random.Rand) {
+			f.retention.excuseAllEntries(replicaKey{leader.id, model.ShardID(shard)})
+		}
 	}
 	if !f.hasDefects() {
 		return nil, nil // no leader has a checkpoint

@@ -56,9 +56,10 @@ func startEventLoop(n *node, index, loopCount int) *eventLoop {
 	l.heartbeats = scheduler.NewHeartbeatRepeater(n.settings.cluster.Timers)
 	l.updateTime()
 	log, store, retained := l.openStorage()
+	observed := observedStorage{store, retained, l}
 	var err error
 	l.engine, err = engine.New(engine.Options{
-		Context: l.context, Cluster: n.settings.cluster, Log: log, Store: store, RetainedLogs: retained, Registry: n.registry, History: n.history, Events: l.sink,
+		Context: l.context, Cluster: n.settings.cluster, Log: log, Store: observed, RetainedLogs: observed, Registry: n.registry, History: n.history, Events: l.sink,
 		GetRunQueueWait: func() health.RunQueueWait {
 			steal := health.CPUSliceTime * time.Duration(n.stolenPercent) / time.Duration(100-n.stolenPercent)
 			wait := time.Duration(n.competitorCount)*health.CPUSliceTime + steal

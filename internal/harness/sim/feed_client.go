@@ -49,7 +49,9 @@ type feedConsumer struct {
 	// sealBound is the earliest time to which the snapshot and the changes can be restored.
 	sealBound model.Timestamp
 	// cursor is empty until the snapshot has opened.
-	cursor   string
+	cursor string
+	// shards has the positions of cursor.
+	shards   []shardProgress
 	changes  []*pb.Change
 	resolved model.Timestamp
 	// sequences has the highest commit sequence among the changes of each transaction.
@@ -62,10 +64,21 @@ type feedConsumer struct {
 	// The consumer restarts at restartPercent of its batches, and stays away for up to maxPause.
 	restartPercent int
 	maxPause       time.Duration
-	hasPaused      bool
 	connection     *feedConnection
 	// timer is the timeout of connection, or opens the next one.
 	timer *timers.Timer
+}
+
+// shardProgress is the position of a consumer in one shard, which it has had since advanceTime.
+type shardProgress struct {
+	position    wire.FeedPosition
+	advanceTime time.Duration
+	// longestGap is the longest time for which it has had an earlier position.
+	longestGap time.Duration
+}
+
+func (p shardProgress) computeLongestGap(now time.Duration) time.Duration {
+	return max(p.longestGap, now-p.advanceTime)
 }
 
 // feedConnection is one stream.
@@ -110,7 +123,11 @@ func (c *feedConsumer) startReading(starts []wire.FeedStart) {
 	for _, start := range starts {
 		c.sealBound = max(c.sealBound, start.SealBound)
 	}
-	c.cursor = c.getScope().FormatCursor(feed.MakeStartPositions(starts))
+	positions := feed.MakeStartPositions(starts)
+	for _, position := range positions {
+		c.shards = append(c.shards, shardProgress{position: position, advanceTime: c.snapshot.beginTime})
+	}
+	c.storeCursor(positions)
 	c.feeds.consumers = append(c.feeds.consumers, c)
 	c.reconnectAfter(c.drawPause())
 }
@@ -119,7 +136,6 @@ func (c *feedConsumer) drawPause() time.Duration {
 	if c.restartPercent == 0 {
 		return c.plan.networkLatency
 	}
-	c.hasPaused = true
 	return c.random.drawDuration(c.maxPause)
 }
 
@@ -209,5 +225,14 @@ func (c *feedConsumer) storeBatch(batch feed.Batch) {
 	}
 	c.checkProgress(batch.Resolved)
 	c.changes, c.resolved = append(c.changes, response.GetChanges()...), max(c.resolved, batch.Resolved)
-	c.cursor = c.getScope().FormatCursor(batch.Positions)
+	c.storeCursor(batch.Positions)
+}
+
+func (c *feedConsumer) storeCursor(positions []wire.FeedPosition) {
+	c.cursor = c.getScope().FormatCursor(positions)
+	for index, position := range positions {
+		if progress := &c.shards[index]; progress.position != position {
+			*progress = shardProgress{position, c.now, progress.computeLongestGap(c.now)}
+		}
+	}
 }

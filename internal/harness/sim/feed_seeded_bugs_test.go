@@ -33,6 +33,7 @@ func TestSeededBugsOfTheFeedAreDetectedInScripts(t *testing.T) {
 		{seededbug.UncorrectedSum, FeedSafety, runExcludedIncrementFirst},
 		{seededbug.IgnoreRecovery, FeedProgress, runLossAfterARead},
 		{seededbug.SkipMissingEntries, FeedSafety, runRebuiltReplicas},
+		{seededbug.NoRetainedChanges, FeedProgress, runRebuiltReplicas},
 	} {
 		t.Run(string(testCase.bug), func(t *testing.T) {
 			result := findScriptViolation(t, testCase.bug, testCase.body, useShortLogs)

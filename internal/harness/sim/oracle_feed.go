@@ -103,27 +103,22 @@ func (c *feedConsumer) checkUnavailability(description string) {
 	}
 }
 
-// checkRefusal accepts an expired cursor only if a limit, or the replacement of replicas, can have removed its entries from all of them.
+// checkRefusal accepts an expired cursor only if the consumer has not read the shard for limits.change_retention,
+// or each voter of the shard has a cause to lack the first entry that the cursor needs.
 func (c *feedConsumer) checkRefusal() {
 	c.tracef("%s is refused with %+v", c, *c.failure)
 	c.coverage.incrementIf(c.failure.Status == wire.FeedNotRetained, counterExpiredCursors)
-	startTime := c.snapshot.beginTime
-	hasFault := !c.isFaultFreeFor(c.now - startTime)
-	limits := c.plan.feed
-	isBeyondLimit := (limits.hasSmallLog || limits.hasShortRetention) && (c.hasPaused || hasFault) || limits.hasSmallLog && c.plan.workload.largeValuePercent > 0
-	isExplained := isBeyondLimit || c.replicas.haveAllReplicasMoved(c.failure.Shard, startTime) || hasFault && c.hasCopiedReplica()
-	if c.failure.Status != c.expectedStatus && (c.failure.Status != wire.FeedNotRetained || !isExplained) {
-		c.reportViolation(FeedProgress, "%s was refused with %+v", c, *c.failure)
+	if c.failure.Status != wire.FeedNotRetained {
+		if c.failure.Status != c.expectedStatus {
+			c.reportViolation(FeedProgress, "%s was refused with %+v", c, *c.failure)
+		}
+		return
 	}
-}
-
-// hasCopiedReplica reports whether any replica has been replaced by a copy, which lacks the earlier entries.
-func (w *world) hasCopiedReplica() bool {
-	count := w.coverage[counterSnapshots]
-	for l := range w.listLoops {
-		count += l.engine.Replication().GetStats().SnapshotsInstalled
+	progress := c.shards[slices.Index(model.ListPrefixShards(c.selection.Prefix, c.plan.shardCount), c.failure.Shard)]
+	index := progress.position.Index - progress.position.ScanDistance
+	if voter := c.retention.findRetainingVoter(c.failure.Shard, index); voter != 0 && progress.computeLongestGap(c.now) < c.retention.getMinRetention() {
+		c.reportViolation(FeedProgress, "%s was refused with %+v, although node %d must have entry %d", c, *c.failure, voter, index)
 	}
-	return count > 0
 }
 
 // checkConsumers follows the checks of the attempts and of requests, which put both in serial order.

@@ -27,14 +27,15 @@ type world struct {
 	now     time.Duration // true time, which no node can read
 	events  timers.Queue
 
-	nodes    []*node
-	network  *network
-	faults   *faultInjector
-	locks    *lockOracle
-	rows     *rowOracle
-	feeds    *feedOracle
-	costs    *costOracle
-	replicas *replicaOracle
+	nodes     []*node
+	network   *network
+	faults    *faultInjector
+	locks     *lockOracle
+	rows      *rowOracle
+	feeds     *feedOracle
+	retention *retentionOracle
+	costs     *costOracle
+	replicas  *replicaOracle
 	// openAttempts have not learned their outcome.
 	openAttempts attemptList
 	// attemptEndTimes has Attempt.EndTime of the others.
@@ -87,6 +88,7 @@ func newWorld(p plan, random randomSource, options Options) *world {
 	w.faults = &faultInjector{world: w}
 	w.locks = newLockOracle(w)
 	w.rows = newRowOracle(w)
+	w.retention = &retentionOracle{world: w, excusedIndexes: map[replicaKey]uint64{}}
 	w.feeds = &feedOracle{world: w, timestamps: map[model.TxnID]model.Timestamp{}}
 	w.costs = &costOracle{world: w}
 	w.replicas = &replicaOracle{world: w, absenceTimes: map[model.ShardID]map[model.NodeID]time.Duration{}}
