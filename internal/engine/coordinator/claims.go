@@ -51,10 +51,7 @@ func (d *claimDriver) sendClaim(txn *transaction, shard model.ShardID, claim *wi
 			txn.held.grants.visitShardGrants(shard, d.routes.findShard, func(grant loggedGrant) {
 				if grant.token == held.token {
 					claim.Dependency = max(claim.Dependency, grant.dependency)
-					claim.Grants = append(claim.Grants, wire.ClaimedGrant{Key: string(grant.key), Mode: grant.mode})
-					if grant.mode == model.Increment {
-						claim.Grants[len(claim.Grants)-1].Change = new(grant.change)
-					}
+					claim.Grants = append(claim.Grants, grant.makeClaimedGrant())
 				}
 			})
 		}

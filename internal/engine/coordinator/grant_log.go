@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -11,7 +12,7 @@ import (
 )
 
 const (
-	// maxGrantLogBytes bounds a claim.
+	// maxGrantLogBytes bounds the encoding of a claim.
 	maxGrantLogBytes = model.MaxResumeStateBytes
 	// overflowMarker ends a grantLog that omits later grants.
 	overflowMarker = 0
@@ -22,6 +23,8 @@ const (
 	historyMarker = 0xFE
 	// generationMarker precedes the generation of the owner that has sent a reply, unless that is 0.
 	generationMarker = 0xFD
+	// prefixFlag is added to the mode byte of a prefix lock.
+	prefixFlag = 0x40
 	// maxPooledLogBytes and maxPooledLogs bound the memory of a grantLogPool.
 	maxPooledLogBytes = 256
 	maxPooledLogs     = 4096
@@ -31,13 +34,29 @@ const (
 
 // loggedGrant is one lock that a transaction was granted.
 type loggedGrant struct {
+	// key is that of a row, or the prefix of a prefix lock. It omits the 1 KiB marker of model.MakePrefixLockKey.
 	key          []byte
+	isPrefix     bool
 	mode         model.Mode
 	token, epoch uint64
 	// dependency is wire.LockReply.Dependency.
 	dependency uint64
 	// change is set for model.Increment.
 	change model.BoundedDelta
+}
+
+// isOfRow reports whether g is the lock of the row with key.
+func (g *loggedGrant) isOfRow(key []byte) bool { return !g.isPrefix && bytes.Equal(g.key, key) }
+
+func (g *loggedGrant) makeClaimedGrant() wire.ClaimedGrant {
+	claimed := wire.ClaimedGrant{Key: string(g.key), Mode: g.mode}
+	if g.isPrefix {
+		claimed.Key = model.MakePrefixLockKey(claimed.Key)
+	}
+	if g.mode == model.Increment {
+		claimed.Change = new(g.change)
+	}
+	return claimed
 }
 
 // grantLog lists a transaction's grants, for claims. Clients keep a copy of encoded as their resume state.
@@ -68,13 +87,18 @@ type grantIndex struct {
 	indexedBytes int
 }
 
+// appendGrant takes the key of a lock in grant.key, and ignores grant.isPrefix.
 func (l *grantLog) appendGrant(grant loggedGrant) {
-	switch {
+	switch grant.key, grant.isPrefix = model.ParsePrefixLockKey(grant.key); {
 	case l.hasOverflowed:
 	case len(l.encoded)+len(grant.key) > maxGrantLogBytes:
 		l.encoded, l.hasOverflowed = append(l.encoded, overflowMarker), true
 	default:
-		l.encoded = append(l.encoded, byte(grant.mode))
+		modeByte := byte(grant.mode)
+		if grant.isPrefix {
+			modeByte |= prefixFlag
+		}
+		l.encoded = append(l.encoded, modeByte)
 		for _, number := range [...]uint64{grant.token, grant.epoch, grant.dependency, uint64(len(grant.key))} {
 			l.encoded = binary.AppendUvarint(l.encoded, number)
 		}
@@ -149,7 +173,7 @@ func (l *grantLog) visitRecords(visit func(loggedGrant), visitReplyEnd func(endO
 			l.clusterHistory, rest = binary.LittleEndian.Uint64(rest[1:]), rest[9:]
 			continue
 		}
-		grant, keyBytes := loggedGrant{mode: model.Mode(rest[0])}, uint64(0)
+		grant, keyBytes := loggedGrant{mode: model.Mode(rest[0] &^ prefixFlag), isPrefix: rest[0]&prefixFlag != 0}, uint64(0)
 		rest = rest[1:]
 		for _, number := range [...]*uint64{&grant.token, &grant.epoch, &grant.dependency, &keyBytes} {
 			var size int
@@ -161,7 +185,9 @@ func (l *grantLog) visitRecords(visit func(loggedGrant), visitReplyEnd func(endO
 		if grant.mode < model.Shared || grant.mode > model.Increment || keyBytes > uint64(min(len(rest), model.MaxStoredKeyBytes)) {
 			return false
 		}
-		grant.key, rest = rest[:keyBytes], rest[keyBytes:]
+		if grant.key, rest = rest[:keyBytes], rest[keyBytes:]; model.IsPrefixLockKey(grant.key) || grant.isPrefix && keyBytes > model.MaxScanPrefixBytes {
+			return false
+		}
 		if grant.mode == model.Increment {
 			for _, number := range [...]*int64{&grant.change.Delta, &grant.change.Low, &grant.change.High} {
 				if len(rest) < 8 {

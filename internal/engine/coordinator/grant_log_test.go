@@ -5,8 +5,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/internal/base/model"
+	"github.com/edgechase/edgechase/internal/engine/wire"
 )
+
+func TestPrefixLockInTheLogIsShortAndIsNoLockOfARow(t *testing.T) {
+	const prefix = "{7}booking/"
+	var grants grantLog
+	for range model.MaxTxnLocks {
+		grants.appendGrant(loggedGrant{key: []byte(model.MakePrefixLockKey(prefix)), mode: model.Exclusive, token: 1, epoch: 1})
+	}
+	require.False(t, grants.hasOverflowed)
+	require.False(t, grants.coversWrites([]*pb.Write{{Key: []byte(prefix)}}))
+	var claimed []wire.ClaimedGrant
+	grants.visitGrants(func(grant loggedGrant) { claimed = append(claimed, grant.makeClaimedGrant()) })
+	require.Len(t, claimed, model.MaxTxnLocks)
+	require.Equal(t, wire.ClaimedGrant{Key: model.MakePrefixLockKey(prefix), Mode: model.Exclusive}, claimed[0])
+}
 
 func TestClaimsOfAllShardsDecodeALargeLogOnce(t *testing.T) {
 	const shardCount = 50

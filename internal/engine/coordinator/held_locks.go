@@ -86,7 +86,9 @@ func (h *heldLocks) addGrant(call *lockCall, pipeline *pipelinedCall, grant shar
 	h.addParticipant(keys[0].shard, grant.token, grant.epoch)
 	for _, key := range keys {
 		if !key.isLogged {
-			h.grants.appendGrant(loggedGrant{call.getKey(key), key.mode, grant.token, grant.epoch, grant.dependency, pipeline.getChange(key)})
+			h.grants.appendGrant(loggedGrant{
+				key: call.getKey(key), mode: key.mode, token: grant.token, epoch: grant.epoch, dependency: grant.dependency, change: pipeline.getChange(key),
+			})
 		}
 	}
 	if isContended = grant.hasQueue || grant.dependency > 0 && !h.hasDependency; isContended {
@@ -104,7 +106,7 @@ func (t *transaction) selectContendedKey(routes shardRoutes) []byte {
 		return key
 	}
 	h.grants.visitGrants(func(grant loggedGrant) {
-		if grant.mode != model.Exclusive || wire.HashKey(grant.key) != h.awaitedKey {
+		if grant.isPrefix || grant.mode != model.Exclusive || wire.HashKey(grant.key) != h.awaitedKey {
 			return
 		}
 		if held := h.findParticipant(routes.findShard(grant.key)); held != nil {
@@ -118,7 +120,7 @@ func (t *transaction) selectContendedKey(routes shardRoutes) []byte {
 func (h *heldLocks) restoreGrants(id model.TxnID, resumeState []byte, routes shardRoutes) (grantCount int32, isComplete bool) {
 	hasIncrement := false // No reply has one, and a shard restores it without a test.
 	isComplete = h.grants.restoreState(id, resumeState, func(grant loggedGrant) {
-		grantCount, hasIncrement = grantCount+1, hasIncrement || grant.mode == model.Increment && !model.IsPrefixLockKey(grant.key)
+		grantCount, hasIncrement = grantCount+1, hasIncrement || grant.mode == model.Increment && !grant.isPrefix
 		h.hasDependency = h.hasDependency || grant.dependency > 0
 		h.addParticipant(routes.findShard(grant.key), grant.token, grant.epoch)
 	})

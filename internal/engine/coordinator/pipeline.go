@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -63,7 +62,9 @@ func (d *pipelineDriver) startCall(txn *transaction, call *pb.Call) ending {
 func (d *pipelineDriver) markHeldKeys(txn *transaction) (heldCount int) {
 	keys, omittedCount := txn.call.keys, int(txn.requests.lockCount)
 	txn.held.grants.visitGrants(func(grant loggedGrant) {
-		omittedCount--
+		if omittedCount--; grant.isPrefix {
+			return
+		}
 		index := txn.pipeline.program.findRow(grant.key)
 		if index >= 0 {
 			requireExclusiveMode(txn, index)
@@ -141,7 +142,7 @@ func (d *pipelineDriver) markClaimableReads(txn *transaction, writes []*pb.Write
 	sent := grantLog{encoded: txn.held.grants.encoded[:txn.held.grants.sentBytes]}
 	sent.visitGrants(func(grant loggedGrant) {
 		isWritten := len(writes) <= maxStagedLocks &&
-			slices.ContainsFunc(writes, func(write *pb.Write) bool { return bytes.Equal(write.GetKey(), grant.key) })
+			slices.ContainsFunc(writes, func(write *pb.Write) bool { return grant.isOfRow(write.GetKey()) })
 		if held := txn.held.findParticipant(d.locks.routes.findShard(grant.key)); held != nil && !isWritten {
 			held.hasClaimableRead = true
 		}

@@ -59,10 +59,11 @@ func (l *lockCall) getPendingScan() *wire.Scan {
 }
 
 // hasLoggedGrant keeps the pages of a long scan from filling the grantLog.
-func (d *lockDriver) hasLoggedGrant(txn *transaction, key []byte, mode model.Mode) (isLogged bool) {
+func (d *lockDriver) hasLoggedGrant(txn *transaction, lockKey []byte, mode model.Mode) (isLogged bool) {
+	key, isPrefix := model.ParsePrefixLockKey(lockKey)
 	if held := txn.held.findParticipant(d.routes.findShard(key)); held != nil {
 		txn.held.grants.visitShardGrants(held.shard, d.routes.findShard, func(grant loggedGrant) {
-			isLogged = isLogged || grant.token == held.token && grant.mode.Covers(mode) && bytes.Equal(grant.key, key)
+			isLogged = isLogged || grant.isPrefix == isPrefix && bytes.Equal(grant.key, key) && grant.token == held.token && grant.mode.Covers(mode)
 		})
 	}
 	return isLogged

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"slices"
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
@@ -64,7 +63,7 @@ func (l *grantLog) coversWrites(writes []*pb.Write) bool {
 	return !slices.ContainsFunc(writes, func(write *pb.Write) bool {
 		isCovered := false
 		l.visitGrants(func(grant loggedGrant) {
-			isCovered = isCovered || grant.mode != model.Shared && bytes.Equal(grant.key, write.GetKey())
+			isCovered = isCovered || grant.mode != model.Shared && grant.isOfRow(write.GetKey())
 		})
 		return !isCovered
 	})

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -27,11 +26,9 @@ type prefixLocker struct {
 	txns  *txnRegistry
 	waits *waitManager
 
-	// lockKeys has the key of each active lock by its prefix, and some that are no longer active.
-	lockKeys map[string]string
-	// prefixLengths has the distinct lengths of those prefixes, in ascending order.
-	prefixLengths []int
-	sweepTimer    *timers.Timer
+	// recent has each active lock, and some that are no longer active.
+	recent     prefixSet
+	sweepTimer *timers.Timer
 }
 
 // isCoveredWrite reports whether request, which may be nil, is for a write of a row under prefix.
@@ -39,36 +36,23 @@ func isCoveredWrite(request *lockRequest, prefix string) bool {
 	return request != nil && request.Mode != model.Shared && strings.HasPrefix(request.GetKey(), prefix)
 }
 
-func (p *prefixLocker) hasPrefixes() bool { return len(p.prefixLengths) > 0 }
+func (p *prefixLocker) hasPrefixes() bool { return !p.recent.isEmpty() }
 
 func (p *prefixLocker) isActive(lockKey string) bool {
 	return p.locks.ExcludesMode(lockKey, model.Increment)
 }
 
 func (p *prefixLocker) addPrefix(lockKey string) {
-	if prefix, _ := model.ParsePrefixLockKey(lockKey); p.lockKeys[prefix] != "" {
+	if p.recent.hasLock(lockKey) {
 		return
 	}
-	lockKey = strings.Clone(lockKey)
-	prefix, _ := model.ParsePrefixLockKey(lockKey)
-	p.lockKeys[prefix] = lockKey
-	if p.addLength(len(prefix)); !p.sweepTimer.IsPending() {
+	if p.recent.addLock(strings.Clone(lockKey)); !p.sweepTimer.IsPending() {
 		p.sweepTimer = p.env.context.Schedule(prefixSweepInterval, p.sweepPrefixes)
 	}
 }
 
-func (p *prefixLocker) addLength(length int) {
-	if index, exists := slices.BinarySearch(p.prefixLengths, length); !exists {
-		p.prefixLengths = slices.Insert(p.prefixLengths, index, length)
-	}
-}
-
 func (p *prefixLocker) sweepPrefixes() {
-	maps.DeleteFunc(p.lockKeys, func(_, lockKey string) bool { return !p.isActive(lockKey) })
-	p.prefixLengths = p.prefixLengths[:0]
-	for prefix := range p.lockKeys {
-		p.addLength(len(prefix))
-	}
+	p.recent.deleteLocks(func(lockKey string) bool { return !p.isActive(lockKey) })
 	if p.hasPrefixes() && p.env.isCurrent {
 		p.sweepTimer = p.env.context.Schedule(prefixSweepInterval, p.sweepPrefixes)
 	}
@@ -90,11 +74,8 @@ func (p *prefixLocker) addRestoredPrefixes() {
 
 // findMissingLock returns the key of the shortest active prefix of key that txn does not hold for a write, or "".
 func (p *prefixLocker) findMissingLock(txn *transaction, key string) string {
-	for _, length := range p.prefixLengths {
-		if length > len(key) {
-			break
-		}
-		if lockKey := p.lockKeys[key[:length]]; lockKey != "" && p.isActive(lockKey) && !p.holdsForWrite(txn, lockKey) {
+	for lockKey := range p.recent.listCoveringLocks(key) {
+		if p.isActive(lockKey) && !p.holdsForWrite(txn, lockKey) {
 			return lockKey
 		}
 	}

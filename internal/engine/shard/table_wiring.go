@@ -37,7 +37,7 @@ func newTable(r *replica, openIndex uint64, content restoredLocks) *table {
 	t.sums = &sumProposer{increments: t.increments, deliverDeferred: r.deliverDeferred}
 	t.replier.increments, t.replier.sums, early.sums = t.increments, t.sums, t.sums
 	t.waits = &waitManager{env: env, locks: locks, txns: txns, detector: t.detector, replier: t.replier, reclaims: reclaims}
-	t.prefixes = &prefixLocker{env: env, locks: locks, txns: txns, waits: t.waits, lockKeys: map[string]string{}}
+	t.prefixes = &prefixLocker{env: env, locks: locks, txns: txns, waits: t.waits}
 	t.selector = &rowSelector{env: env, locks: locks, prefixes: t.prefixes, replier: t.replier, reclaims: reclaims}
 	reclaims.prefixes, t.replier.selector = t.prefixes, t.selector
 	queue := &commitQueue{table: t}

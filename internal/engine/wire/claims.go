@@ -137,10 +137,20 @@ type ClaimedGrant struct {
 	Change *model.BoundedDelta
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value. A flag in the mode replaces the marker of a prefix lock's key.
 func (g *ClaimedGrant) Code(c *codec.Codec) {
-	codec.String(c, &g.Key)
-	codec.Int(c, &g.Mode)
+	const prefixFlag = 0x40
+	key, isPrefix := model.ParsePrefixLockKey(g.Key)
+	mode := g.Mode
+	if isPrefix {
+		mode |= prefixFlag
+	}
+	codec.String(c, &key)
+	if codec.Int(c, &mode); c.IsDecoding() {
+		if g.Key, g.Mode = key, mode; mode > prefixFlag && mode <= prefixFlag|model.Increment {
+			g.Key, g.Mode = model.MakePrefixLockKey(key), mode&^prefixFlag
+		}
+	}
 	codec.Optional(c, &g.Change)
 }
 

@@ -18,7 +18,6 @@ import (
 
 	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/client"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // beginScanner returns an open transaction that has scanned prefix for an update.
@@ -303,7 +302,7 @@ func testScanCalls(t *testing.T, f *fixture) {
 }
 
 func TestTransactionWithManyScannedPrefixesSurvivesAFailover(t *testing.T) {
-	const prefixCount = 1100 // Their 13 KB are far below the limit for keys.
+	const prefixCount = 3000
 	f := startFaultFixture(t)
 	txn := beginScanner(t, f.store, "{0}first/")
 	for index := range prefixCount {
@@ -312,6 +311,9 @@ func TestTransactionWithManyScannedPrefixesSurvivesAFailover(t *testing.T) {
 	}
 	require.NoError(t, f.KillNodes(1))
 	time.Sleep(2 * f.Config.Timers.Coordinator)
-	err := txn.Commit(t.Context())
-	knownissue.ExpectFailure(t, "A failover after a transaction has scanned about 1,000 different prefixes", func(t require.TestingT) { require.NoError(t, err) })
+	for _, key := range []string{"{0}first/row", fmt.Sprintf("{0}scan%04d/row", prefixCount-1)} {
+		_, err := f.store.Begin(client.TxnOptions{}).GetForUpdate(t.Context(), key, client.WithNoWait())
+		require.ErrorIs(t, err, client.ErrLockNotAvailable)
+	}
+	require.NoError(t, txn.Commit(t.Context()))
 }
