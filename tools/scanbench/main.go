@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"flag"
 	"fmt"
@@ -41,9 +42,8 @@ func runWorkers(workerCount int, duration time.Duration, step func(worker int) e
 }
 
 // timeCases runs each of caseCount cases for l.duration, and returns their timings.
-// The cases take turns, so that a change of the machine's speed affects them equally.
-func (l *load) timeCases(caseCount int, step func(caseIndex, worker int) error) ([]timing, error) {
-	const turnDuration = 200 * time.Millisecond
+// The cases take turns of turnDuration. Short turns let a change of the machine's speed affect them equally.
+func (l *load) timeCases(caseCount int, turnDuration time.Duration, step func(caseIndex, worker int) error) ([]timing, error) {
 	timings := make([]timing, caseCount)
 	for turn := range caseCount * int(max(l.duration/turnDuration, 1)) {
 		caseIndex, latencies, turnStartTime := turn%caseCount, make([][]time.Duration, l.workerCount), time.Now()
@@ -75,13 +75,15 @@ func (t timing) getPercentile(percent int) time.Duration {
 	return t.latencies[len(t.latencies)*percent/100].Round(time.Microsecond)
 }
 
-// putRows writes rowCount rows of valueBytes under prefix.
+// putRows writes rowCount rows of valueBytes random bytes under prefix.
 func (l *load) putRows(ctx context.Context, prefix string, rowCount, valueBytes int) error {
 	batchRows := min(2000, client.MaxTxnWriteBytes/2/(valueBytes+len(prefix)))
 	for first := 0; first < rowCount; first += batchRows {
 		var steps []client.Step
 		for index := first; index < min(first+batchRows, rowCount); index++ {
-			steps = append(steps, client.Put(formatKey(prefix, index), make([]byte, valueBytes)))
+			value := make([]byte, valueBytes)
+			_, _ = rand.Read(value) // It never fails.
+			steps = append(steps, client.Put(formatKey(prefix, index), value))
 		}
 		if _, err := l.store.RunSteps(ctx, client.TxnOptions{}, steps...); err != nil {
 			return err

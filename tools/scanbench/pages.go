@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/edgechase/edgechase/client"
 )
@@ -23,7 +24,7 @@ func (l *load) timePages(ctx context.Context) error {
 			}
 		}
 		scans := []client.ScanOptions{{}, {Limit: 20}, {Limit: 20, Descending: true}, {Limit: 2000}}
-		timings, err := l.timeCases(len(scans), func(caseIndex, _ int) error {
+		timings, err := l.timeCases(len(scans), 200*time.Millisecond, func(caseIndex, _ int) error {
 			return l.readRandomRows(ctx, formatPrefix(rand.IntN(tagCount)), scans[caseIndex])
 		})
 		if err != nil {

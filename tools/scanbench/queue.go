@@ -9,6 +9,7 @@ import (
 )
 
 // timeQueues prints the rate at which the workers take and delete jobs, from one queue and from one for each of them, on its own tag.
+// Each case runs without a pause, in which the store could remove its deleted rows.
 func (l *load) timeQueues(ctx context.Context) error {
 	const maxJobsPerSecond = 60_000
 	for _, workTime := range []time.Duration{0, 5 * time.Millisecond} {
@@ -24,7 +25,7 @@ func (l *load) timeQueues(ctx context.Context) error {
 				}
 			}
 		}
-		timings, err := l.timeCases(len(queueCounts), func(caseIndex, worker int) error {
+		timings, err := l.timeCases(len(queueCounts), l.duration, func(caseIndex, worker int) error {
 			return l.finishJob(ctx, formatPrefix(caseIndex, worker), workTime)
 		})
 		if err != nil {
