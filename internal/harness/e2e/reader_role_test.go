@@ -12,9 +12,8 @@ import (
 	"github.com/edgechase/edgechase/internal/operator/localcluster/clustertest"
 )
 
-func TestReaderReadsSnapshotsAndChangesNothing(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, 3)
+// connectReader uses a new certificate of the role reader, as on a machine of its own.
+func (f *fixture) connectReader(t *testing.T) (*client.Client, string) {
 	machine := t.TempDir()
 	copied, configPath := *f.Config, filepath.Join(machine, config.FileName)
 	copied.CertificateDirectory = filepath.Join(machine, "certificates")
@@ -23,9 +22,16 @@ func TestReaderReadsSnapshotsAndChangesNothing(t *testing.T) {
 	require.NoError(t, os.Symlink(filepath.Join(f.Config.CertificateDirectory, "ca.crt"), filepath.Join(copied.CertificateDirectory, "ca.crt")))
 	reader, err := client.ConnectConfig(t.Context(), configPath)
 	require.NoError(t, err)
-	defer reader.Close()
+	t.Cleanup(func() { reader.Close() })
+	return reader, configPath
+}
 
-	backupDirectory := filepath.Join(machine, "backup")
+func TestReaderReadsSnapshotsAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 3)
+	reader, configPath := f.connectReader(t)
+
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
 	require.Zero(t, clustertest.RunCommand(t, "backup", "--config", configPath, "--output-dir", backupDirectory).ExitStatus)
 	restore := clustertest.RunCommand(t, "restore", "--config", configPath, "--input-dir", backupDirectory)
 	require.Equal(t, 2, restore.ExitStatus)
@@ -34,12 +40,12 @@ func TestReaderReadsSnapshotsAndChangesNothing(t *testing.T) {
 
 	writer := beginWriter(t, f.store, "written", "{0}row")
 	for range 100 { // more than a stream's admission credits
-		_, err = reader.RunSteps(t.Context(), client.TxnOptions{}, client.Delete("{0}other"))
+		_, err := reader.RunSteps(t.Context(), client.TxnOptions{}, client.Delete("{0}other"))
 		require.ErrorIs(t, err, client.ErrInvalidArgument)
 		_, err = reader.Begin(client.TxnOptions{}).Get(t.Context(), "{0}other")
 		require.ErrorContains(t, err, "may only read snapshots")
 	}
-	_, err = reader.RunStepsOnce(t.Context(), "request", client.TxnOptions{}, client.Delete("{0}other"))
+	_, err := reader.RunStepsOnce(t.Context(), "request", client.TxnOptions{}, client.Delete("{0}other"))
 	require.ErrorContains(t, err, "may only read snapshots")
 	_, err = reader.LookUpOutcome(t.Context(), writer.ID(), "{0}row")
 	require.ErrorContains(t, err, "may only read snapshots")

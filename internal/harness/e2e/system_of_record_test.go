@@ -22,6 +22,7 @@ func TestCallsScansCursorsAndArchivesContinueAfterARecoveryOfFiveReplicas(t *tes
 	f := connectFixture(t, clustertest.StartCluster(t, localcluster.Options{NodeCount: 5, ShardCount: 4, ReplicaCount: 5, TLS: true}))
 	directory, deposit := filepath.Join(t.TempDir(), "archive"), client.Increment("{acme}balance", 5)
 	rows, cursor := f.copySnapshot(t)
+	reader, _ := f.connectReader(t)
 	stopFollower := f.startFollower(t, directory)
 	stopWrites := f.startZeroSumWrites(t)
 	beforeRecovery := f.commitAtOwnTime(t, "first", deposit)
@@ -45,8 +46,11 @@ func TestCallsScansCursorsAndArchivesContinueAfterARecoveryOfFiveReplicas(t *tes
 	require.NoError(t, scanner.Commit(t.Context()))
 	stopWrites()
 
-	require.NoError(t, startCall(t, func() error { return f.followChanges(t, rows, cursor) })())
-	storedRows, _ := f.copySnapshot(t)
+	_, err = reader.RunSteps(t.Context(), client.TxnOptions{}, client.Delete("{acme}balance"))
+	require.ErrorContains(t, err, "may only read snapshots")
+	reporting := &fixture{store: reader}
+	require.NoError(t, startCall(t, func() error { return reporting.followChanges(t, rows, cursor) })())
+	storedRows, _ := reporting.copySnapshot(t)
 	require.Equal(t, storedRows, rows)
 	require.Zero(t, stopFollower(syscall.SIGTERM))
 	require.Equal(t, f.requireCommand(t, 0, "exported", "export"), clustertest.RunCommand(t, "export", "--input-dir", directory).Stdout)
