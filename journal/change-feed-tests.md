@@ -24,7 +24,8 @@ would continue as soon as the log had reached it. The consumer then keeps undone
 
 A cursor beyond the end of the log expires once the leader and all other replicas have said so twice. At first the leader's word sufficed, because it has a lease. In a simulation with mixed timers
 that expired a valid cursor, presumably because a lease only delays the next leader's lock table, and not its entries.
-Two cases still wait instead of expiring: a rollback to before a recovery with a loss, and one to between the cut and the seal of the cursor's snapshot.
+Two cases at first waited forever. After a rollback to before a recovery with a loss, a replica that lacks the cursor's recovery now counts as behind it.
+After one to between the cut and the seal of the cursor's snapshot, the next epoch's `Open` proves that the seal is undone, because only the epoch of a cut seals it.
 
 ## Other findings
 
@@ -47,4 +48,4 @@ The wait for a large restatement came from that guess, and did not lower the pea
 
 - Each consumer costs the leader a scan of the whole log: 300 consumers of one saturated shard, with prefixes that matched nothing, lowered its commits from 17,600 to 9,100 in 5 s. Scans at the same position could share their decoding.
 - Each cut still restates the prepares that it excludes, and each open snapshot has its own copy of the writes that it includes.
-- Not tried on real processes: wrong clocks, a rolling upgrade, and a power loss that drops unsynced writes.
+- Not tried on real processes: a rolling upgrade, and a power loss that drops unsynced writes.

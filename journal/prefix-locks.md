@@ -19,7 +19,11 @@ Writers take the lock only while a scan holds or awaits it. If they took it when
 A request that has waited for a prefix lock is answered with only that lock. The alternative, to continue with the row, gives one wait ID two locks,
 which pins and certificates do not allow, and a moved table would need the scan's range.
 
-The key of the lock is 1,025 marker bytes and the prefix, like that of a request record. Claims, fences, images and records therefore kept their formats. The price is 1 KB in each record of such a lock.
+The key of the lock is 1,025 marker bytes and the prefix, like that of a request record. Fences, images and records therefore kept their formats. The price is 1 KB in each record of such a lock.
+
+Resume states and claims had that marker too, so a transaction with about 1,000 prefixes exceeded their 1 MiB, and did not survive a failover. They now have a flag in the mode instead.
+That alone would have let one claim stall a new leader: it searched all locks of the shard for each prefix, by estimate for 2.5 s with two claims of 10,000. One pass now serves all of a claim's prefixes.
+Two transactions with 9,900 prefixes each continued 0.5 s after their leader was killed. A single scan still passes over the shard's locks: it took 0.4-0.9 ms at first, and 1.6 ms beside 19,800, on a busy machine.
 
 ## Skipping locked rows
 

@@ -1,29 +1,67 @@
 # What has been shown for a system of record
 
 **Problem.** Idempotent calls, the role `reader` with the causes of waits, scans, the change feed and archives were each tested alone, on different commits. This lists each requirement and its last evidence.
-"Now" is the commit that added [references](feed-references.md). Every run was made once, on a busy machine.
+The runs of `chaos --faults all` lasted 100 to 170 s on a busy machine, with TLS, and none was repeated. Scans ran as `scanbench --mode phantoms`, which writes no history.
+Wrong clocks came from a build whose `time.Now` has an offset in some nodes.
 
-| Requirement | Evidence, now unless stated | Holds |
+| Seed | Load and shape | Faults | Result |
+|---|---|---|---|
+| 44 | Scans, a reader, idempotent `ledger` with increments; six nodes, five replicas | 34 | Passed; 30,405 commits with scans. It had failed before [the routes of heartbeats](backbone.md) were fixed. |
+| 46 | Scans, a reader, `gollard`; five nodes | 38 | Passed |
+| 62 | Scans, a reader, idempotent `ledger`, `--overlap` | 30 | Passed |
+| 52 | `--changes`, idempotent `ledger`, five replicas; clocks of +3 s and -600 s | 21 | Passed: 444,415 changes, copies from the feed, and three restores |
+| 53 | `--changes`, `gollard`; clocks of -3 s and +600 s | 21 | Passed: 157,135 changes, copies, and three restores |
+| 51 | As 52 with three replicas, and three of five clocks wrong | 23 | No violation. **P3 and P9 were unverified,** because `verify` needs a majority of clocks to place the faults. |
+| 42, 61 | All features at once, five replicas | 22, 20 | **Unverified** for each change of `scanbench`. Seed 42 also had eight false violations; see below. |
+
+| Requirement | Evidence | Holds |
 |---|---|---|
-| Idempotent calls, the feed and archives under `chaos --faults all`, with increments, five replicas and TLS | Seed 43: `ledger --idempotent --changes`, six nodes, 12 KB documents, 21 faults; 106,512 changes checked | Yes |
-| A restore to the middle of such a run is exact; a copy from the feed equals the store | The same run: three restores, and 71,134 copied rows. Seed 41 with three replicas and 20 KB rows, before two later changes of the references: 20 faults. | Yes |
-| Scans under the same faults and shape | Seeds 42 and 44, beside `scanbench --mode phantoms`: 79,374 and 38,655 commits kept its invariants. | **Both runs failed otherwise;** see below. Two runs passed when scans were added. |
-| The role `reader`, `deadlocks top` and `locks top --since` under those faults | Seed 42, 30 rounds: every export succeeded, and every write was refused. `locks top` failed five times, and named the node that was down. | Yes |
-| With `recover` | `TestCallsScansCursorsAndArchivesContinueAfterARecoveryOfFiveReplicas` without a loss, and `TestRecoveryWithALossExpiresEarlierCursors` | Yes; not run for `reader` and the causes of waits |
+| With `recover` | `TestCallsScansCursorsAndArchivesContinueAfterARecoveryOfFiveReplicas`, with a reader. One loaded run lost three of five replicas: scans, idempotent calls, both `top` commands and `verify` were right, and the feed expired. | Yes |
 | Seeded phantoms, duplicates and bugs of the feed | `TestSeededBugsOfScansAreDetected`, `TestSeededBugsOfIdempotentCallsAreDetected`, both tests of the feed in the simulator, and `TestVerifyFindsSeededBugsOfTheFeedAndTheArchive` | Yes |
-| Python through a node's failure | `TestPaymentsSurviveNodeFailures`: the slowest payment took 3.1 and 3.7 s. | Yes |
-| The tutorial's five patterns, and its warning about snapshots | Sections 5 to 8, and the tests of `examples/tutorial` | Yes |
-| A page of 20 rows costs at most two point reads | 1.6-1.8 with 100-byte rows | **No with 2 KB rows: 2.2-2.6** |
-| One queue reaches 80% of 16 | 84-87% with empty jobs, and 94-95% with jobs of 5 ms | Yes |
+| The tutorial has the five patterns, and snapshots.md its warning | Sections 5 to 7, and the tests of `examples/tutorial` | Yes |
+| Python through a node's failure | `TestPaymentsSurviveNodeFailures` | Yes |
+| A page of 20 rows costs at most two point reads | 1.38-1.52 with 100-byte rows | **No with 2 KB rows: 1.99-2.23** |
+| One queue reaches 80% of 16 | 83, 85 and 86% with empty jobs, and 96-105% with jobs of 5 ms | Yes |
 | A stopped consumer fills no disk | `TestSegmentsStayWithinTheLimit`, `TestStoppedConsumerExpiresInsteadOfFillingTheDisk` | Yes |
-| A stopped consumer slows no commit | [Within 5% on saturated disks](feed-references.md#results) | Nearly; **not shown at 400 shards** |
-| A consumer costs under 10% of the CPU time, with a p99 of 2 s | 0.2-0.3 s and no measurable CPU time at 400 shards and 7,000 a second | **No with 100 KB rows: 16-23%.** The p99 is 2.0-2.1 s on a saturated disk. Not run at the full peak. |
+| A stopped consumer slows no commit | The table below, and [within 5% on saturated disks](feed-references.md#results) | Within the noise |
+| At peak, a consumer costs under 10% of the CPU time, with a p99 of 2 s | The table below | Yes with small rows |
 
-## The two failed runs
+## False findings of `verify`
 
-- **Seed 42** had `--changes` beside `scanbench`, which writes no history. `verify` reported 99,986 of its changes as unverified and 24,564 as violations of P5, probably those whose event logs an empty or old disk had lost.
-  It printed no other finding. With only partitions and pauses (seed 45), the same combination had no violation. So `--changes` cannot share a cluster with another writer.
-- **Seed 44** had no feed. A `cut-link` that left all six nodes in a line caused one election, after 543 ms of silence, and with it a violation of P9. A one-way partition had ended 3.4 s earlier. Its cause, slow routes of heartbeats, is [fixed](backbone.md).
+An earlier run of seed 42 reported 24,564 violations of P5 and 99,986 unverified changes, all of a writer without a history. The first guess was that replaced disks had lost their event logs. There were two other causes.
+
+- Only 100,000 findings are compared with the logs, and the rest kept their first severity, which was a violation. That leaves 14 reviewed violations. The rest are now reported as unverified.
+- A new run had 8 among 22,502. They came from two transactions, whose last grants were logged under 20 ms before all nodes were killed, and whose records of the commit were lost with that.
+  Such a change is now unverified too, unless its writer was a deadlock victim.
+
+## The simulator's excuse for an expired cursor
+
+It accepted any expiry after a fault if any replica of any shard had been copied, and after any pause if a limit was small. Now each voter of that shard needs a cause to lack the cursor's first entry:
+a copy, damage, or a retained log beyond its share. Otherwise the consumer must not have read the shard for the whole retention. 417 random runs with consumers pass, with five expiries.
+The seeded bug `no-retained-changes` expires a cursor after two of three replicas were copied, and is caught.
+
+## Speed on a quiet machine
+
+An otherwise idle machine of 32 cores ran each case three or six times in turn. The first two loads had three nodes on eight cores, beside the other variants.
+
+| Load | Measure | No feed | Stopped consumer | Live consumer |
+|---|---|---|---|---|
+| 400 shards, 200 B rows, 7,000 a second | Commit's p50, ms: median and range | 9.8 (6.6-11.9) | 8.5 (7.3-18.3) | 10.4 (7.4-14.5) |
+| | Median CPU time per commit, µs | 448 | 463 | 461 |
+| 48 shards, 100 KB rows, 100 a second | Commit's median p50, ms | 5.1 | 5.1 | 5.3 |
+| | CPU time against no feed | | -1 to +20% | **+8 to +25%** |
+| `gollard` at peak with small rows, five nodes | Commits a second | 110,000-111,100 | 110,100-111,200 | 109,600-110,500 |
+| | CPU time per commit, µs | 166, 167, 173 | 174, 170, 176 | 172, 175, 177 |
+| | Commit's p50, ms | 19, 18, 12 | 15, 20, 11 | 22, 17, 14 |
+| | p99 of a change; of the resolved time, ms | | | 199-204; 288-320 |
+
+So the earlier rise of the p50 at 400 shards, from 2.9 to 5 ms, did not recur: runs of one variant differ by more than the variants.
+
+The queue's cases had alternated every 200 ms, which gave the store pauses to remove deleted rows. Each now runs for 5 s at a stretch. Before [resume states lost their 1 KiB marker](prefix-locks.md), that gave 86, 79 and 79%.
+The same change did not move the cost of a page (1.85-2.20 before, with random values of 2 KB).
+
+**What stands in the way.** A page of 2 KB rows has a flat profile. On the nodes, TLS and sockets take 13%, the value files 7%, Pebble's seek 4% and all copies 4%; a quarter of the client's time is the collection of the 40 KB that it returns.
+A consumer of 100 KB rows adds two transfers of each value, and a stopped one a checksum and 2.6% for the retained log. In these short runs, 2-4% more is the growth of the heap.
 
 ## Timings that were missing
 

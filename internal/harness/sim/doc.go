@@ -89,7 +89,8 @@
 //     other change exists. A transaction has one timestamp, above every earlier resolved one, and not below that of a
 //     write that it read. No restore of a row breaks its minimum. A request has a record exactly if it has its writes.
 //   - Feed progress: without a fault, the resolved timestamp advances at least every 2 s, and in the healthy mode lags
-//     by no more. A cursor expires only beyond a limit, or after replicas have been replaced.
+//     by no more. A cursor expires only if its consumer has not read the shard for the retention, or each voter lacks its
+//     entry because of a copy, damage, or a retained log beyond its share.
 //
 // A finding that has the trigger of a known issue fails its run like any other, and simulate says that it matches one.
 // go test shows such a random run as an expected failure.
