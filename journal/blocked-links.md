@@ -51,7 +51,7 @@ A blocked link is already a second of evidence that is no stall, so both of its 
 The copy also made the killed process of a starved leader fail over in 1.75 s instead of under 0.5 s. A shorter `blockTicks` was rejected, because a detour needs that time.
 The price is that a black hole of 1.0 to 1.5 s now loses the lock table. A link of 1 Mbit/s with a drop-tail queue and eight times that traffic was never blocked, in three runs with real TCP.
 
-Two cases remain. A leader that has extended its *lease* is replaced that much later, by up to 1 s. And a node that leads all shards, and cannot receive, keeps committing until something large is sent to it; `chaos` counts that time too.
+Two cases remain. A leader that has extended its *lease* was replaced that much later, by up to 1 s, until [a later change](#an-extended-lease). And a node that leads all shards, and cannot receive, keeps committing until something large is sent to it; `chaos` counts that time too.
 
 **Padding on 360 servers.** After a heal, 14 links to saturated nodes counted as blocked. Each node with a late link also padded every peer that had ever had a control frame, and a late answer made that peer do the same.
 That is up to 7 MB per node in 2 s, by arithmetic. Above 16 nodes only links with frequent control frames are now padded: 1 instead of 15 in a test with 40 nodes. The effect on those machines is not measured.
@@ -68,3 +68,46 @@ A wrong MTU that returned 1 s after its repair went undetected for over 12 s, in
 
 A second rate limit for blocked links (197831c5) had only moved the window: a fault of 400 ms with a repair of 140 or 250 ms failed in all four directions.
 The price of the single limit is up to 40 KB/s on each link with heartbeats, while another link of that node makes no progress.
+
+## An extended lease
+
+A successor waits for the lease from its last contact with the leader, which the blockage ended only after a second. With the longest extension, failovers took 2.27 to 2.52 s in the simulator.
+On starved cores one took 2.44 s, although its elections had begun after 1.33 s. That is the probable cause of an earlier one of 2,025 ms beside 10% steal time.
+
+| Option | Result |
+|---|---|
+| A leader that steps down releases its lease | Not built. It changes the rule on which P1 rests, its message is suppressed, and a long pin would still hold the lease. |
+| A leader with a long lease steps down sooner | Not built. It would lose lock tables on the slow links for which the extension exists. |
+| The transport suppresses the control lane sooner | Not built. Leases without an extension would lapse, and the appends of a leader that cannot receive renew the wait too. |
+| **After 400 ms without progress, a leader with at least half the longest extension sends that voter nothing** | Chosen: 1.75 to 1.95 s in the simulator. To the voter it is a loss of messages, so no safety rule changes, and the models cover it. |
+
+Each part has a test that fails without it. With heartbeats suspended but not entries, a leader that cannot receive took 2.20 to 2.30 s. Without the last heartbeat, which extends the voter's timeout,
+a black hole of 950 ms ended the term, and an early candidacy delayed failovers to 2.34 s.
+
+**Long round trips remain.** Detection, the pre-vote, the vote and the first commit each add round trips. `chaos --faults black-hole` with three nodes, failovers over 1.5 s, in s:
+
+| Round trip between nodes | Before | After |
+|---|---|---|
+| 180 ms, on saturated cores, both builds at once | 1.94-3.20, median 2.59 | 1.86-4.60, median 2.25 |
+| 300 ms, on four cores | 2.39-4.37, median 2.93 | 2.34-4.37, median 2.63 |
+| 300 ms, on saturated cores, both builds at once | 2.40-4.60, median 2.80 | 2.35-4.84, median 2.88 |
+
+So real processes show little gain there. These runs also had 3, 1 and 12 P3 violations before, and 1, 5 and 0 after. Those examined closed in a fault's first 1.6 s. The failover of 4.60 s at 180 ms was a planned move to the faulty node, which had begun with the fault.
+The simulator shows up to 3.2 s for that case, and the rest is not explained.
+
+## An independent check
+
+Real processes on four cores of their own, at 200 transactions a second with rows of 10 KB. `verify` passed each run, and every load ended. Failovers that a heal cut short are left out.
+
+| Fault | Failovers | Time, s |
+|---|---|---|
+| A bridge port at 1,500 of 9,000 bytes, with real TCP | 24 | 1.30-1.41 |
+| The same, 0.1 to 1.2 s after the repair of one of 0.3 to 0.8 s | 15 | 1.31-1.41 |
+| `black-hole`, four nodes, with the change feed | 24 | 1.30-1.73 |
+| `stalled-rows`, three nodes | 18 | 1.25-1.69 |
+| `stalled-row-syncs`, three nodes | 12 | 1.22-1.57 |
+| `black-hole` and `stalled-rows`, five replicas in three zones | 9 | 1.24-1.43 |
+
+128 faults of `cut-link`, 300 ms apart on six nodes with five replicas, caused no election.
+A reported failover of 3,681 ms for `slow-link` was none: for a slow node, `chaos` reports the time until it leads nothing, and its shards serve meanwhile.
+A drop-tail link at an eighth of its traffic does pass some entries, and is not blocked. Its heartbeats are lost for seconds, and its leaders had moved only after 8.6 to 13 s; `TestTransactionsSurviveADropTailLinkFarBelowItsTraffic` is its expected failure.

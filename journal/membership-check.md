@@ -50,7 +50,7 @@ that build lacked the last two steps of [blocked links](blocked-links.md), the r
 
 | Requirement | Evidence | Holds |
 |---|---|---|
-| A wrong MTU fails over within 2 s | `chaos`, before a rebase: 1.36-1.92 s with three and four nodes. Twenty nodes are [below](#twenty-nodes). | With [two exceptions](blocked-links.md), and **not always for a fault that returns after 1 s:** its test with simulated sockets fails in a third of the runs |
+| A wrong MTU fails over within 2 s | `chaos`, before a rebase: 1.36-1.92 s with three and four nodes. Twenty nodes are [below](#twenty-nodes). | Not then for a fault that returned after 1 s, or with an extended lease; [both are fixed](blocked-links.md#a-fault-that-returns) |
 | So does a frozen `rows/`, or one that blocks syncs | 1.60 s; 1.24-1.56 s, earlier | Yes |
 | No call hangs | Every load of those runs ended, and `verify` passed. | Yes |
 | `recover` prints its plan, can be repeated, leaves other shards serving, and survives returning nodes | The process tests of `placement`; two recoveries under load, below | Yes, after [two fixes](recover.md#costs-and-limits) |

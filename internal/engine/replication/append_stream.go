@@ -143,6 +143,11 @@ func (s *appendStream) transmitAppend(traffic credit.Traffic, message *raftpb.Me
 	}
 }
 
+// isWithheld reports whether all entries must wait in the backlog.
+func (s *appendStream) isWithheld() bool {
+	return s.leader.transfer.withholdsEntriesFrom(s.node) || s.leader.followers.isContactSuspended(s.node)
+}
+
 // sendAppend sends an append of the library, or adds it to the backlog. New entries that asked for no credit need none.
 func (s *appendStream) sendAppend(message *raftpb.Message) {
 	isContinuation := message.Index == s.backlogIndex && s.search == nil
@@ -154,7 +159,7 @@ func (s *appendStream) sendAppend(message *raftpb.Message) {
 		return
 	}
 	isNew := s.backlogIndex > s.leader.log.memory.getLastIndex()
-	if isNew && s.backlogBytes == 0 && !s.lacksCredit && !s.leader.transfer.withholdsEntriesFrom(s.node) {
+	if isNew && s.backlogBytes == 0 && !s.lacksCredit && !s.isWithheld() {
 		s.transmitAppend(credit.Foreground, message)
 		return
 	}
@@ -202,7 +207,7 @@ func (s *appendStream) sendEntries(base storage.LogPosition, entries []raftpb.En
 
 // sendBacklog sends one append if there is a backlog and credit for it. No Ready may be unhandled.
 func (s *appendStream) sendBacklog() backlogResult {
-	if s.backlogBytes == 0 || s.leader.transfer.withholdsEntriesFrom(s.node) {
+	if s.backlogBytes == 0 || s.isWithheld() {
 		return backlogNotReady
 	}
 	unsent, err := s.readUnsent()

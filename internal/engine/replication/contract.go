@@ -74,8 +74,9 @@ type Group interface {
 	// GetLeaseExpiry returns a monotonic time that is before the GetEarlierLeaseExpiry of
 	// every later leader, allowing for clock drift; 0 if this replica does not lead.
 	GetLeaseExpiry() time.Duration
-	// ReportLeaseExtension lengthens the election timeout of this leader's followers by extension. It is for a leader whose heartbeats are late.
-	ReportLeaseExtension(extension time.Duration)
+	// ReportLeaseExtension reports how much longer than the lease a successor may wait. timeoutExtension
+	// lengthens the election timeout of this leader's followers, and is for a leader whose heartbeats are late.
+	ReportLeaseExtension(extension, timeoutExtension time.Duration)
 	// ConfirmLeadership returns true on a sole voter. Otherwise a later Host.Flush calls done, once a quorum has
 	// answered a heartbeat that was sent after this call. It never does if the term ends first.
 	ConfirmLeadership(done func()) (isConfirmed bool)

@@ -43,7 +43,8 @@
 //     heartbeats or responses add up to 1 s to both of those timeouts, so that a stall loses no lock table. Its power
 //     loss then takes up to 1.7 s to fail over.
 //   - A leader's heartbeats arrive, but its entries do not: after 1 s the link is blocked, and stops its heartbeats
-//     too. Neither timeout applies then, so a successor serves after 1.3 to 1.9 s, plus any extension of the lease.
+//     too. Neither timeout applies then, so a successor serves after 1.3 to 1.9 s. A leader with a long lease stops
+//     renewing it after 400 ms.
 //   - A leader's node is slow, or its disk is frozen or full: it hands over after about 1 s, and keeps all locks.
 //   - A sync of the Raft log or the event log takes longer than timers.disk_stall (5 s): the node's remaining leaders
 //     step down, and its replicas stay silent until the sync ends.

@@ -28,7 +28,8 @@ type follower struct {
 	unresponsiveTicks    int
 	timeoutExtension     time.Duration // of that answer
 	inheritedSilentTicks int           // see silence
-	isLinkBlocked        bool          // since that answer; see Host.HandleBlockedLink
+	isLinkBlocked        bool          // since that answer; see Host.HandleStalledLink
+	suspension           contactSuspension
 	acceptsLeadership    bool
 	isOccupied           bool // see environment.isOccupied
 	damage               storage.Damage
@@ -75,6 +76,8 @@ type followerSet struct {
 	// leaseExpiry counts from the send time of a heartbeat, never from a response's arrival: a quorum was
 	// in this term at or after that time, so no later leader was elected before it.
 	leaseExpiry time.Duration
+	// leaseExtension is how much longer than leaseExpiry a successor may have to wait.
+	leaseExtension time.Duration
 	// renewalTime ends the wait of mayRenewLease.
 	renewalTime    time.Duration
 	hasNewResponse bool // a heartbeat response has arrived since the last flush
@@ -179,7 +182,9 @@ func (s *followerSet) runTick() {
 			return
 		}
 		f := s.get(node)
-		f.unresponsiveTicks++
+		if !s.isContactSuspended(node) || f.isLinkBlocked { // Otherwise it has no heartbeat to answer.
+			f.unresponsiveTicks++
+		}
 		f.matchIndex = matchIndex
 		f.isBehindLog = f.isBehindLog && matchIndex < s.log.memory.base.Index
 		f.ineligibleTicks = max(f.ineligibleTicks-1, 0)

@@ -50,9 +50,9 @@ func (g group) GetLeaseExpiry() time.Duration {
 	return 0
 }
 
-func (g group) ReportLeaseExtension(extension time.Duration) {
+func (g group) ReportLeaseExtension(extension, timeoutExtension time.Duration) {
 	if leader := g.driver.leadership; leader != nil {
-		leader.leaseExtension = extension
+		leader.followers.leaseExtension, leader.leaseExtension = extension, timeoutExtension
 	}
 }
 

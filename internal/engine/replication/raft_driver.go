@@ -290,7 +290,7 @@ func (d *raftDriver) sendMessage(message *raftpb.Message) {
 			leader.streams.get(model.NodeID(message.To)).startSearch()
 		}
 	case raftpb.MsgHeartbeat:
-		if leader != nil {
+		if leader != nil && !leader.followers.isContactSuspended(model.NodeID(message.To)) {
 			d.peers.sendHeartbeat(message, d.log)
 		}
 	case raftpb.MsgHeartbeatResp:

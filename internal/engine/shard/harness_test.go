@@ -23,7 +23,7 @@ func (fakeGroup) Propose([]byte) {}
 
 func (fakeGroup) ExpediteProposals() {}
 
-func (fakeGroup) ReportLeaseExtension(time.Duration) {}
+func (fakeGroup) ReportLeaseExtension(_, _ time.Duration) {}
 
 func (fakeGroup) MustLeaveNode() bool { return false }
 

@@ -124,14 +124,14 @@ func (e *leaseExtender) checkLease() {
 	e.reportExtension()
 }
 
-// reportExtension leaves out an extension that only pins need. The election and the first commit of
+// reportExtension lengthens no timeout for an extension that only pins need. The election and the first commit of
 // a successor would follow it instead of overlapping it, and on saturated disks end after config.MaxBreakTime (P3).
 func (e *leaseExtender) reportExtension() {
+	var timeoutExtension time.Duration
 	if e.hasLateHeartbeats = e.heartbeatDelay > 0 || e.hasLateHeartbeats && e.proposed > 0; e.hasLateHeartbeats {
-		e.group.ReportLeaseExtension(e.proposed)
-	} else {
-		e.group.ReportLeaseExtension(0)
+		timeoutExtension = e.proposed
 	}
+	e.group.ReportLeaseExtension(max(e.proposed, e.state.leaseExtension), timeoutExtension)
 }
 
 func (e *leaseExtender) requireExtension(needed time.Duration) {

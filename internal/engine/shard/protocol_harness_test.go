@@ -31,11 +31,13 @@ var protocolRowKey = []byte("row")
 type bufferingGroup struct {
 	fakeGroup
 	proposals [][]byte
-	// leaseExtension is the last reported one.
+	// leaseExtension is the last timeoutExtension of ReportLeaseExtension.
 	leaseExtension time.Duration
 }
 
-func (g *bufferingGroup) ReportLeaseExtension(extension time.Duration) { g.leaseExtension = extension }
+func (g *bufferingGroup) ReportLeaseExtension(_, timeoutExtension time.Duration) {
+	g.leaseExtension = timeoutExtension
+}
 
 func (g *bufferingGroup) Propose(data []byte) { g.proposals = append(g.proposals, data) }
 

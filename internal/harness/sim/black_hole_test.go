@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/base/config"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 func TestLeaderBehindABlackHoleIsReplacedInTime(t *testing.T) {
@@ -33,4 +34,86 @@ func TestLeaderBehindABlackHoleIsReplacedInTime(t *testing.T) {
 			require.Empty(t, r.violations)
 		})
 	}
+}
+
+// leaseExtenders give the leader of shard 0, node 1, the longest lease extension.
+var leaseExtenders = map[string]func(*script){
+	"long pin": func(s *script) {
+		_, _, replies := s.requestLongPins(0)
+		replies.deliverMessages()
+	},
+	"late heartbeats": func(s *script) {
+		for _, latency := range []time.Duration{slowRoundTrip, 0} {
+			s.getNode(2).extraSendLatency, s.getNode(3).extraSendLatency = latency, latency
+			s.runFor(slowRoundTrip + latency)
+		}
+	},
+}
+
+// startBlackHole affects node 1, the first leader of shard 0.
+func (s *script) startBlackHole(isOutgoing bool) (heal func()) {
+	require.EqualValues(s.t, 1, s.locks.tables[0].leader.id)
+	return s.startFault(func(f *faultInjector, target *node) ([]*node, func()) { return f.blockDirections(target, isOutgoing) }, 1)
+}
+
+// measureNextEpoch returns the time until shard 0 has a new lock table.
+func (s *script) measureNextEpoch() time.Duration {
+	table, startTime := s.locks.tables[0], s.now
+	epoch := table.epoch
+	s.runUntil(2*config.MaxBreakTime, func() bool { return table.epoch > epoch })
+	require.Greater(s.t, table.epoch, epoch)
+	s.t.Logf("the failover took %s", s.now-startTime)
+	return s.now - startTime
+}
+
+// runWithExtendedLease calls check at the start of a black hole at the leader of shard 0, whose coordinator keeps writing to it.
+func runWithExtendedLease(t *testing.T, check func(s *script, heal func())) {
+	for cause, extendLease := range leaseExtenders {
+		for _, isOutgoing := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/isOutgoing=%t", cause, isOutgoing), func(t *testing.T) {
+				runScript(t, func(s *script) {
+					extendLease(s)
+					for index := range 9 {
+						s.schedule(time.Duration(index+1)*100*time.Millisecond, func() {
+							s.beginCall(1, step{operation: exclusive, keys: []string{fmt.Sprint("{0}row", index)}}).commitAfter(0)
+						})
+					}
+					check(s, s.startBlackHole(isOutgoing))
+					s.runFor(3 * config.MaxBreakTime)
+				})
+			})
+		}
+	}
+}
+
+func TestLeaderWithAnExtendedLeaseBehindABlackHoleIsReplacedInTime(t *testing.T) {
+	runWithExtendedLease(t, func(s *script, heal func()) {
+		require.Less(s.t, s.measureNextEpoch(), config.MaxBreakTime)
+		heal()
+	})
+}
+
+func TestShortBlackHoleEndsNoTermWithAnExtendedLease(t *testing.T) {
+	runWithExtendedLease(t, func(s *script, heal func()) {
+		epoch := s.locks.tables[0].epoch
+		s.runFor(950 * time.Millisecond)
+		heal()
+		s.runFor(config.MaxBreakTime)
+		require.Equal(s.t, epoch, s.locks.tables[0].epoch)
+	})
+}
+
+func TestLeaderBehindABlackHoleOfASlowNetworkIsReplacedInTime(t *testing.T) {
+	runScript(t, func(s *script) {
+		for _, n := range s.nodes {
+			n.extraSendLatency = slowRoundTrip / 2
+		}
+		s.runFor(config.MaxBreakTime)
+		heal := s.startBlackHole(true)
+		failoverTime := s.measureNextEpoch()
+		heal()
+		knownissue.ExpectFailure(s.t, "A wrong MTU beside long round trips", func(t require.TestingT) {
+			require.Less(t, failoverTime, config.MaxBreakTime)
+		})
+	})
 }

@@ -141,7 +141,7 @@ func (f *faultInjector) blockLargeFrames(target *node) ([]*node, func()) {
 
 // blockDirections takes true for what target sends, and false for what it receives.
 func (f *faultInjector) blockDirections(target *node, directions ...bool) ([]*node, func()) {
-	const queryInterval = 100 * time.Millisecond
+	const queryInterval, stallTime = 100 * time.Millisecond, 400 * time.Millisecond
 	var heals []func()
 	isHealed := false
 	for _, peer := range deleteElement(slices.Clone(f.nodes), target) {
@@ -152,18 +152,21 @@ func (f *faultInjector) blockDirections(target *node, directions ...bool) ([]*no
 			}
 			heals = append(heals, f.network.cutLanes(from, to, wire.LaneMain, wire.LaneBulk))
 		}
-		var reportBlockage func()
-		reportBlockage = func() {
+		isBlocked := false
+		var reportStall func()
+		reportStall = func() {
 			if !isHealed {
-				target.reportBlockedLink(peer)
-				peer.reportBlockedLink(target)
-				f.schedule(queryInterval, reportBlockage)
+				target.reportStalledLink(peer, isBlocked)
+				peer.reportStalledLink(target, isBlocked)
+				f.schedule(queryInterval, reportStall)
 			}
 		}
-		f.schedule(time.Second+f.random.drawDuration(150*time.Millisecond), func() {
-			if !isHealed {
+		// The report that follows the blockage is the first to name it.
+		delay := f.random.drawDuration(150 * time.Millisecond)
+		f.schedule(stallTime+delay, reportStall)
+		f.schedule(time.Second+delay-1, func() {
+			if isBlocked = true; !isHealed {
 				heals = append(heals, f.network.cutLanes(target, peer, wire.LaneControl), f.network.cutLanes(peer, target, wire.LaneControl))
-				reportBlockage()
 			}
 		})
 	}
@@ -175,9 +178,9 @@ func (f *faultInjector) blockDirections(target *node, directions ...bool) ([]*no
 	}
 }
 
-func (n *node) reportBlockedLink(peer *node) {
+func (n *node) reportStalledLink(peer *node, isBlocked bool) {
 	for _, l := range n.loops {
-		l.post(func() { l.engine.Replication().HandleBlockedLink(peer.id) })
+		l.post(func() { l.engine.Replication().HandleStalledLink(peer.id, isBlocked) })
 	}
 }
 

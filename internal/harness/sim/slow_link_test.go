@@ -55,11 +55,9 @@ func TestCyclesAreBrokenInTimeBehindASlowLink(t *testing.T) {
 
 // measureFailover isolates the leader of shard 0, and returns the time until the next lock table opens.
 func (s *script) measureFailover() time.Duration {
-	table, startTime := s.locks.tables[0], s.now
-	heal, epoch := s.startFault(isolateNode, table.leader.id), table.epoch
-	s.waitUntil("a new epoch", func() bool { return table.epoch > epoch })
-	heal()
-	return s.now - startTime
+	heal := s.startFault(isolateNode, s.locks.tables[0].leader.id)
+	defer heal()
+	return s.measureNextEpoch()
 }
 
 func TestFailoverIsFastAgainAfterASlowPeriod(t *testing.T) {

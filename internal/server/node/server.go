@@ -176,9 +176,9 @@ func (s *server) reportPeerExit(peer model.NodeID) {
 	}
 }
 
-func (s *server) reportBlockedLink(peer model.NodeID) {
+func (s *server) reportStalledLink(peer model.NodeID, isBlocked bool) {
 	for _, loop := range s.loops {
-		loop.PostUrgent(func() { loop.Replication().HandleBlockedLink(peer) })
+		loop.PostUrgent(func() { loop.Replication().HandleStalledLink(peer, isBlocked) })
 	}
 }
 
@@ -191,7 +191,7 @@ func (s *server) startLoops() error {
 	s.links = transport.New(listener, transport.Options{
 		Cluster: s.options.Cluster, Node: s.options.Node, Handler: frameDemultiplexer{s.group, &s.peerCalls},
 		Logger: s.options.Logger, TLS: s.peerTLS, ReportFailure: s.reportFailure, Version: s.directory.version,
-		StoredIncarnations: s.readIncarnationRecord(), IncarnationChanges: incarnationChanges, ReportRefusal: s.reportPeerExit, ReportBlockage: s.reportBlockedLink,
+		StoredIncarnations: s.readIncarnationRecord(), IncarnationChanges: incarnationChanges, ReportRefusal: s.reportPeerExit, ReportStall: s.reportStalledLink,
 	})
 	s.startIncarnationRecord(incarnationChanges)
 	s.addCleanup(s.links.Close)

@@ -16,6 +16,10 @@ import (
 const (
 	// queryTicks without an acknowledgment start the queries, and separate them.
 	queryTicks = 2
+	// maxReportGapTicks without a report mean that the peer is paused, or that the control path has failed too.
+	maxReportGapTicks = 3 * queryTicks
+	// stalledTicks without progress are reported, so that an extended lease can run out during the rest of blockTicks.
+	stalledTicks = 8
 	// detourTicks without progress move a link to a path through another node, which it then prefers for detourDurationTicks.
 	// Each new direct connection would seem to work until its first large frame.
 	detourTicks         = rerouteTicks + lossTicks
@@ -76,20 +80,21 @@ func (l *link) checkBlockage() {
 	}
 	isDue, query := state.waitTicks >= firstQueryTick && state.waitTicks%queryTicks == 0, l.makePacket(kindProgressQuery)
 	query.sequence = l.queue.start.previousSequence + 1
-	l.mutex.Unlock()
-	if !isDue {
-		return
-	}
 	if state.isBlocked.Load() {
 		query.kind = kindBlockedQuery
-		l.reportBlockage()
+	} else if state.waitTicks >= stalledTicks && state.hasBaseline && state.silentTicks <= maxReportGapTicks {
+		query.kind = kindStalledQuery
 	}
-	l.sendOnControlPath(&query)
+	l.mutex.Unlock()
+	if isDue {
+		l.reportStall(query.kind)
+		l.sendOnControlPath(&query)
+	}
 }
 
-func (l *link) reportBlockage() {
-	if report := l.transport.options.ReportBlockage; report != nil {
-		report(l.peer)
+func (l *link) reportStall(queryKind packetKind) {
+	if report := l.transport.options.ReportStall; report != nil && queryKind != kindProgressQuery {
+		report(l.peer, queryKind == kindBlockedQuery)
 	}
 }
 
@@ -118,9 +123,7 @@ func (l *link) receiveProgressPacket(source *connection, received *packet) {
 	case received.kind == kindPaddingRequest:
 		l.pushPadding()
 	case received.kind != kindProgressReport:
-		if received.kind == kindBlockedQuery {
-			l.reportBlockage()
-		}
+		l.reportStall(received.kind)
 		if l.deliveryMutex.TryLock() {
 			l.deliveryMutex.Unlock()
 		} else {
@@ -141,7 +144,7 @@ func (l *link) receiveProgressPacket(source *connection, received *packet) {
 
 func (l *link) recordReport(readBytes uint64) {
 	state := &l.blockage
-	followsSilence := state.silentTicks > 3*queryTicks
+	followsSilence := state.silentTicks > maxReportGapTicks
 	if state.silentTicks = 0; l.queue.getSize() == 0 {
 		return
 	}

@@ -35,8 +35,8 @@ type blockageFixture struct {
 	*simulatedCluster
 	sender   *Transport
 	received laneCounter
-	// reportCounts has the calls of ReportBlockage, by the IDs of the node and its peer.
-	reportCounts [4][4]atomic.Int32
+	// stallCounts has the calls of ReportStall, by the IDs of the node and its peer, and reportCounts those for a blocked link.
+	stallCounts, reportCounts [4][4]atomic.Int32
 }
 
 func startBlockageFixture(t *testing.T) *blockageFixture {
@@ -44,8 +44,12 @@ func startBlockageFixture(t *testing.T) *blockageFixture {
 	for id := 1; id <= 3; id++ {
 		f.nodes[id-1] = &simulatedNode{Transport: New(f.openListener(id), Options{
 			Cluster: f.config, Node: model.NodeID(id), Handler: &f.received, Logger: slog.New(slog.DiscardHandler), Version: newVersionTracker(8),
-			ReportBlockage: func(peer model.NodeID) { f.reportCounts[id][peer].Add(1) },
-			Dial:           func(ctx context.Context, _, address string) (net.Conn, error) { return f.dialNode(ctx, id, address) },
+			ReportStall: func(peer model.NodeID, isBlocked bool) {
+				if f.stallCounts[id][peer].Add(1); isBlocked {
+					f.reportCounts[id][peer].Add(1)
+				}
+			},
+			Dial: func(ctx context.Context, _, address string) (net.Conn, error) { return f.dialNode(ctx, id, address) },
 		})}
 	}
 	f.sender = f.nodes[0].Transport
@@ -82,7 +86,12 @@ func TestHeartbeatsStopWhileFramesCannotArrive(t *testing.T) {
 				f := startBlockageFixture(t)
 				f.losesLargeWrites.Store(&isLost)
 				f.sendFrame(wire.LaneMain, 2000)
-				time.Sleep(1200 * time.Millisecond)
+				time.Sleep(340 * time.Millisecond)
+				require.Zero(t, f.stallCounts[1][2].Load()+f.stallCounts[2][1].Load())
+				time.Sleep(120 * time.Millisecond)
+				require.Positive(t, f.stallCounts[1][2].Load())
+				require.Positive(t, f.stallCounts[2][1].Load())
+				time.Sleep(740 * time.Millisecond)
 				require.Positive(t, f.reportCounts[1][2].Load())
 				require.Positive(t, f.reportCounts[2][1].Load())
 				require.Zero(t, f.countHeartbeats(time.Minute))
@@ -144,51 +153,51 @@ func (f *blockageFixture) injectFault(fault smallFrameFault) {
 	f.nodes[fault.from-1].Flush()
 }
 
-func TestHeartbeatsStopOnALinkWithOnlySmallFrames(t *testing.T) {
+func runSmallFrameFaults(t *testing.T, check func(*testing.T, *blockageFixture, smallFrameFault)) {
 	for name, fault := range smallFrameFaults {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := startBlockageFixture(t)
 				f.useAllLinks()
-				// The padding that is repeated during one fault must not delay that of the next, whenever it ends.
-				for faultIndex := range 5 {
-					f.injectFault(fault)
-					time.Sleep(1300 * time.Millisecond)
-					require.Zero(t, f.countHeartbeats(10*time.Second+time.Duration(faultIndex)*500*time.Millisecond), "fault %d", faultIndex)
-
-					f.healAll()
-					time.Sleep(time.Second)
-					require.EqualValues(t, 2+faultIndex, f.received.counts[wire.LaneMain].Load())
-				}
-				require.InDelta(t, 10, f.countHeartbeats(time.Second), 1)
+				check(t, f, fault)
 			})
 		})
 	}
 }
 
-func TestHeartbeatsStopWhenAFaultReturnsAtAnyTime(t *testing.T) {
-	for name, fault := range smallFrameFaults {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				f := startBlockageFixture(t)
-				f.useAllLinks()
-				for _, previousDuration := range []time.Duration{400 * time.Millisecond, 900 * time.Millisecond, 2 * time.Second} {
-					for repairDuration := 30 * time.Millisecond; repairDuration < 1500*time.Millisecond; repairDuration += 110 * time.Millisecond {
-						f.injectFault(fault)
-						time.Sleep(previousDuration)
-						f.healAll()
-						time.Sleep(repairDuration)
+func TestHeartbeatsStopOnALinkWithOnlySmallFrames(t *testing.T) {
+	runSmallFrameFaults(t, func(t *testing.T, f *blockageFixture, fault smallFrameFault) {
+		// The padding that is repeated during one fault must not delay that of the next, whenever it ends.
+		for faultIndex := range 5 {
+			f.injectFault(fault)
+			time.Sleep(1300 * time.Millisecond)
+			require.Zero(t, f.countHeartbeats(10*time.Second+time.Duration(faultIndex)*500*time.Millisecond), "fault %d", faultIndex)
 
-						f.injectFault(fault)
-						time.Sleep(1500 * time.Millisecond)
-						require.Zero(t, f.countHeartbeats(2*time.Second), "a fault of %v, and a repair of %v", previousDuration, repairDuration)
-						f.healAll()
-						time.Sleep(time.Second)
-					}
-				}
-			})
-		})
-	}
+			f.healAll()
+			time.Sleep(time.Second)
+			require.EqualValues(t, 2+faultIndex, f.received.counts[wire.LaneMain].Load())
+		}
+		require.InDelta(t, 10, f.countHeartbeats(time.Second), 1)
+	})
+}
+
+func TestHeartbeatsStopWhenAFaultReturnsAtAnyTime(t *testing.T) {
+	runSmallFrameFaults(t, func(t *testing.T, f *blockageFixture, fault smallFrameFault) {
+		for _, previousDuration := range []time.Duration{400 * time.Millisecond, 900 * time.Millisecond, 2 * time.Second} {
+			for repairDuration := 30 * time.Millisecond; repairDuration < 1500*time.Millisecond; repairDuration += 110 * time.Millisecond {
+				f.injectFault(fault)
+				time.Sleep(previousDuration)
+				f.healAll()
+				time.Sleep(repairDuration)
+
+				f.injectFault(fault)
+				time.Sleep(1500 * time.Millisecond)
+				require.Zero(t, f.countHeartbeats(2*time.Second), "a fault of %v, and a repair of %v", previousDuration, repairDuration)
+				f.healAll()
+				time.Sleep(time.Second)
+			}
+		}
+	})
 }
 
 func TestSparseBackbonePadsOnlyLinksWithHeartbeats(t *testing.T) {

@@ -125,7 +125,7 @@
 //
 // Field and bytes:
 //   - Payload length: 4
-//   - Receipt: the number of packets read from this connection, except kinds 3 and 12 to 15: 4
+//   - Receipt: the number of packets read from this connection, except kinds 3 and 13 to 16: 4
 //   - Kind, hop limit and lane: 1 each
 //   - Source and destination node IDs: 2 each
 //   - Source and destination incarnations: 8 each
@@ -147,14 +147,14 @@
 //   - 5. Scope: link. Content: the answer to any packet of a replaced incarnation. That process exits, because it lacks
 //     what its successor has acknowledged. The incarnations that a node accepted before its own restart are replaced by
 //     any other that addresses its new one.
-//   - 6, 7. Scope: link. Content: a query on the control path about a main link whose acknowledgment is late, with the
-//     first such sequence number; the same for a blocked link.
-//   - 8. Scope: link. Content: a request on the control path for padding on the main link.
-//   - 9. Scope: link. Content: the answer to a query: the acknowledgment, with the bytes read from the sender as its
+//   - 6, 7, 8. Scope: link. Content: a query on the control path about a main link whose acknowledgment is late, with
+//     the first such sequence number; the same after 400 ms without progress; the same for a blocked link.
+//   - 9. Scope: link. Content: a request on the control path for padding on the main link.
+//   - 10. Scope: link. Content: the answer to a query: the acknowledgment, with the bytes read from the sender as its
 //     sequence number.
-//   - 10. Scope: connection. Content: two bytes per node ID: 4 bits of distance, and 12 of the incarnation, which show a
+//   - 11. Scope: connection. Content: two bytes per node ID: 4 bits of distance, and 12 of the incarnation, which show a
 //     restart to idle links. Sequence number 1 asks to keep the connection open.
-//   - 11, 12, 13. Scope: connection. Content: a keep-alive; a receipt; a sign that the receiver is in the middle of a
+//   - 12, 13, 14. Scope: connection. Content: a keep-alive; a receipt; a sign that the receiver is in the middle of a
 //     packet or applies backpressure.
-//   - 14, 15. Scope: connection. Content: a ping, and its answer with the same sequence number.
+//   - 15, 16. Scope: connection. Content: a ping, and its answer with the same sequence number.
 package transport

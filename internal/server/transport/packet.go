@@ -41,7 +41,8 @@ const (
 	// kindProgressQuery asks on the control path about the main link, and has its first unacknowledged sequence.
 	// A kindProgressReport has its acknowledgment, and blockage.readBytes in sequence.
 	kindProgressQuery
-	// kindBlockedQuery is the kindProgressQuery of a blocked link.
+	// kindStalledQuery and kindBlockedQuery are the kindProgressQuery of a stalled link and of a blocked one.
+	kindStalledQuery
 	kindBlockedQuery
 	// kindPaddingRequest asks on the control path for a paddingFrame on the main link.
 	kindPaddingRequest

@@ -39,8 +39,9 @@ type Options struct {
 	ReportFailure func(error)
 	// ReportRefusal, if not nil, gets each peer whose address refuses a connection. It must not block.
 	ReportRefusal func(peer model.NodeID)
-	// ReportBlockage, if not nil, repeatedly gets each peer with which a link is blocked in either direction. It must not block.
-	ReportBlockage func(peer model.NodeID)
+	// ReportStall, if not nil, gets every 100 ms each peer with which a link makes no progress in either direction, although
+	// small packets pass. That begins after 400 ms, and isBlocked is true after 1 s. It must not block.
+	ReportStall func(peer model.NodeID, isBlocked bool)
 	// StoredIncarnations is the last result of ListIncarnations in an earlier run, or nil. It must not be modified.
 	StoredIncarnations map[model.NodeID]PeerIncarnations
 	// IncarnationChanges is notified when the result of ListIncarnations changes. It may be nil.
