@@ -3,6 +3,7 @@ package rowstore
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -142,6 +143,7 @@ func TestDamageToAnyFileCostsAtMostOneShard(t *testing.T) {
 		for index, variant := range listDamagedContents(content) {
 			t.Run(fmt.Sprint(file.Name(), "/", index), func(t *testing.T) {
 				options, memory := makeOptions(t), vfs.NewMem()
+				options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 				_, err := vfs.Clone(vfs.Default, memory, original, options.Directory)
 				require.NoError(t, err)
 				if cloned := (directory{memory, options.Directory}); variant == nil {
