@@ -33,11 +33,15 @@ func (a *attempt) decodeCall() *pb.Call {
 	return call
 }
 
-// startLock sends the lock call of request, and releases that. Its first key is firstKey.
-func (a *attempt) startLock(request *request, firstKey string, limit LockOption) {
+// startLock sends the lock call of request, and releases that. routingKey is its first key. A first call prefers
+// the leader of a contended key, whose grant and commit would otherwise each pass through a second node.
+func (a *attempt) startLock(request *request, routingKey string, limit LockOption) {
 	defer request.release()
 	if a.acceptCall(&request.call, "") {
-		a.startLockingCall(&request.call, firstKey, limit)
+		if a.stream == nil && len(request.call.Keys) > 1 {
+			routingKey = a.client.contendedKeys.chooseLockedKey(&request.call, routingKey, time.Since(contentionStart))
+		}
+		a.startLockingCall(&request.call, routingKey, limit)
 	}
 }
 

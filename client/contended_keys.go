@@ -22,7 +22,7 @@ const (
 	maxReportAge = 2
 	// overlapInterval is shorter than any commit, so calls that begin within it are concurrent.
 	overlapInterval = 100 * time.Microsecond
-	// maxComparedSteps keeps a large call from displacing the recent writes of all others.
+	// maxComparedSteps keeps a large call from displacing the recent writes of all others. It also bounds the compared keys of a lock call.
 	maxComparedSteps = 32
 )
 
@@ -97,21 +97,39 @@ func (c *contendedKeys) choosePrimaryKey(call *pb.Call, defaultKey string, now t
 			c.addWrite(step.Key, now)
 		}
 	}
+	return c.chooseKey(defaultKey, now, func(considerKey func([]byte)) {
+		for _, step := range call.Steps {
+			if StepKind(step.Kind).isWrite() {
+				considerKey(step.Key)
+			}
+		}
+		for _, write := range call.Writes {
+			considerKey(write.Key)
+		}
+	})
+}
+
+// chooseLockedKey returns the most contended key that the lock call takes exclusively, or defaultKey if that is about as contended.
+// Readers do not wait for each other, and one node for all of them would limit their rate.
+func (c *contendedKeys) chooseLockedKey(call *pb.Call, defaultKey string, now time.Duration) string {
+	return c.chooseKey(defaultKey, now, func(considerKey func([]byte)) {
+		for index, key := range call.Keys[:min(len(call.Keys), maxComparedSteps)] {
+			if call.Operation == pb.Operation_OPERATION_LOCK_EXCLUSIVE || index < len(call.Exclusive) && call.Exclusive[index] {
+				considerKey(key)
+			}
+		}
+	})
+}
+
+// chooseKey returns the key of visitKeys with the highest score, if that is recent and exceeds the score of defaultKey by minPrimaryLead.
+func (c *contendedKeys) chooseKey(defaultKey string, now time.Duration, visitKeys func(considerKey func([]byte))) string {
 	var bestKey []byte
 	bestScore := c.getScore(maphash.String(contentionSeed, defaultKey)) + minPrimaryLead
-	considerKey := func(key []byte) {
+	visitKeys(func(key []byte) {
 		if score := c.getScore(hashKey(key)); score > bestScore {
 			bestKey, bestScore = key, score
 		}
-	}
-	for _, step := range call.Steps {
-		if StepKind(step.Kind).isWrite() {
-			considerKey(step.Key)
-		}
-	}
-	for _, write := range call.Writes {
-		considerKey(write.Key)
-	}
+	})
 	if bestKey == nil || bestScore < convertToScore(now)-maxReportAge {
 		return defaultKey
 	}

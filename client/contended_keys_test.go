@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 )
 
 func choosePrimaryOf(keys *contendedKeys, now time.Duration, steps ...Step) string {
@@ -44,6 +46,26 @@ func TestPrimaryIsTheMostContendedWrittenKey(t *testing.T) {
 }
 
 func getTestSlot(key string) uint64 { return hashKey([]byte(key)) % contendedKeySlotCount }
+
+func TestLockCallBeginsAtItsContendedExclusiveKey(t *testing.T) {
+	const now = time.Hour
+	account := "account"
+	for index := 0; getTestSlot(account) == getTestSlot("fee"); index++ {
+		account = fmt.Sprint("account", index)
+	}
+	keys := new(contendedKeys)
+	chooseKey := func(operation pb.Operation, exclusive ...bool) string {
+		return keys.chooseLockedKey(&pb.Call{Operation: operation, Keys: [][]byte{[]byte(account), []byte("fee")}, Exclusive: exclusive}, account, now)
+	}
+	require.Equal(t, account, chooseKey(pb.Operation_OPERATION_LOCK_EXCLUSIVE))
+	keys.addReport([]byte("fee"), now)
+	require.Equal(t, "fee", chooseKey(pb.Operation_OPERATION_LOCK_EXCLUSIVE))
+	require.Equal(t, "fee", chooseKey(pb.Operation_OPERATION_LOCK_IN_ORDER, false, true))
+	require.Equal(t, account, chooseKey(pb.Operation_OPERATION_LOCK_IN_ORDER, true, false))
+	require.Equal(t, account, chooseKey(pb.Operation_OPERATION_LOCK_SHARED))
+	keys.addReport([]byte(account), now)
+	require.Equal(t, account, chooseKey(pb.Operation_OPERATION_LOCK_EXCLUSIVE))
+}
 
 func TestOnlyConcurrentWritesAreReportsOfContention(t *testing.T) {
 	for interval, isContended := range map[time.Duration]bool{time.Microsecond: true, time.Millisecond: false} {

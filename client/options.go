@@ -119,7 +119,7 @@ type TxnOptions struct {
 	// and a busy row goes first to transactions that can still finish. The default is the deadline of the first call's context.
 	DeadlineHint time.Time
 	// RoutingKey, unless it is empty, makes the transaction begin on the leader of that key instead of its first.
-	// Name the busiest row if it is not locked first: that halves the time for which it is held.
+	// Name the busiest row if the first call does not lock it: that halves the time for which it is held.
 	RoutingKey string
 	// AcceptProvisional lets reads return values whose commit is not yet durable, so that a contended row passes on
 	// sooner. If a failure loses such a value, Commit and ValidateAndRollback fail. Set it only if nothing acts on
