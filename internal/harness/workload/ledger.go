@@ -80,7 +80,7 @@ func (l *ledger) buildBatch(s *scenario) {
 		s.addLock(s.makePartKey(row), model.Exclusive)
 	}
 	s.addSleep(l.batchHold)
-	s.member.BatchLocks = true
+	s.member.BatchLocks, s.keepsNumbers = true, l.usesIncrements
 	s.emitTransfer(0, settlement)
 }
 

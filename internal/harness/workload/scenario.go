@@ -35,6 +35,8 @@ type scenario struct {
 	// number is unique among the stream's scenarios in all parts. slot names the private rows.
 	number, slot int
 	memberCount  int
+	// keepsNumbers exempts the rows of the scenario from valueSizes, because increments need decimal values.
+	keepsNumbers bool
 
 	member trace.Transaction
 	text   []byte
@@ -44,7 +46,7 @@ func (s *scenario) reset(generator *Generator, source *stream) {
 	s.Generator = generator
 	s.name, s.class = source.name, source.class
 	s.start = source.nextStart
-	s.memberCount = 0
+	s.memberCount, s.keepsNumbers = 0, false
 	s.number = source.scenarioCount*s.part.Count() + s.part.Index()
 	s.slot = s.number
 	if source.slotCount > 0 {
@@ -168,7 +170,9 @@ func (s *scenario) emitUpdate(offset time.Duration) {
 
 // emitMember ends the member with a commit, and schedules it offset after the scenario's start.
 func (s *scenario) emitMember(offset time.Duration, priority uint8) {
-	s.valueSizes.assignSizes(s.member.Steps)
+	if !s.keepsNumbers {
+		s.valueSizes.assignSizes(s.member.Steps)
+	}
 	s.addStep(trace.Step{Op: trace.OpCommit})
 	s.text = appendNumbered(appendNumbered(s.text[:0], s.name, s.number), kindNames[priority], s.memberCount)
 	s.member.ID, s.member.Class = string(s.text), s.class

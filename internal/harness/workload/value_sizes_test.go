@@ -47,3 +47,17 @@ func TestLargestRowsFitInATransactionOfEveryWorkload(t *testing.T) {
 		require.LessOrEqual(t, largestBytes, model.MaxTxnWriteBytes, name)
 	}
 }
+
+func TestRowsThatALedgerIncrementsStayNumbers(t *testing.T) {
+	options := Options{Name: "ledger", Rate: 100, Duration: 3 * time.Second, Parameters: map[string]string{"value_bytes": "10000"}}
+	// The inserts are the receipts, and all other adds are those of the batches.
+	sizesByInsert := map[bool]map[int]bool{true: {}, false: {}}
+	for _, transaction := range collectTransactions(t, makeGenerator(t, options, "1/1")) {
+		for _, step := range transaction.Steps {
+			if step.Op == trace.OpAdd {
+				sizesByInsert[step.IsInsert][step.ValueBytes] = true
+			}
+		}
+	}
+	require.Equal(t, map[bool]map[int]bool{true: {10000: true}, false: {0: true}}, sizesByInsert)
+}
