@@ -3,6 +3,8 @@ package chaos
 import (
 	"context"
 	"fmt"
+
+	"github.com/edgechase/edgechase/internal/engine/replication"
 )
 
 // maxLineNodes is the largest number of nodes that a CutLink fault leaves connected only in a line.
@@ -23,7 +25,7 @@ func (i *injector) injectCutLink(ctx context.Context, fault plannedFault) error 
 	}
 	countAfter, err := i.countUnplannedElections(ctx)
 	if err == nil && countAfter > countBefore {
-		return fmt.Errorf("%d leaders were elected, expected none", countAfter-countBefore)
+		return fmt.Errorf("%d elections began without a handover, expected none", countAfter-countBefore)
 	}
 	return err
 }
@@ -42,14 +44,14 @@ func drawLineCut(fault plannedFault) (directions []direction) {
 	return directions
 }
 
-// countUnplannedElections returns the elections won on all nodes, minus the handovers.
-func (i *injector) countUnplannedElections(ctx context.Context) (count int64, err error) {
+// countUnplannedElections returns the candidacies on all nodes whose cause is no handover.
+func (i *injector) countUnplannedElections(ctx context.Context) (count uint64, err error) {
 	for _, id := range i.cluster.ListNodeIDs() {
 		status, err := i.adminClient.GetNodeStatus(ctx, id)
 		if err != nil {
 			return 0, err
 		}
-		count += int64(status.Replication.ElectionsWon) - int64(status.Replication.HandoversStarted)
+		count += status.Replication.ElectionsStarted - status.Replication.ElectionsByCause[replication.CauseHandover]
 	}
 	return count, nil
 }
