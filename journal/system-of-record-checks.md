@@ -1,7 +1,7 @@
 # What has been shown for a system of record
 
 **Problem.** Idempotent calls, the role `reader` with the causes of waits, scans, the change feed and archives were each tested alone, on different commits. This lists each requirement and its last evidence.
-The runs of `chaos --faults all` lasted 100 to 170 s on a busy machine, with TLS, and none was repeated. Scans ran as `scanbench --mode phantoms`, which writes no history.
+The runs of `chaos --faults all` lasted 100 to 170 s on a busy machine, with TLS. Scans ran as `scanbench --mode phantoms`, which writes no history.
 Wrong clocks came from a build whose `time.Now` has an offset in some nodes.
 
 | Seed | Load and shape | Faults | Result |
@@ -12,6 +12,8 @@ Wrong clocks came from a build whose `time.Now` has an offset in some nodes.
 | 52 | `--changes`, idempotent `ledger`, five replicas; clocks of +3 s and -600 s | 21 | Passed: 444,415 changes, copies from the feed, and three restores |
 | 53 | `--changes`, `gollard`; clocks of -3 s and +600 s | 21 | Passed: 157,135 changes, copies, and three restores |
 | 51 | As 52 with three replicas, and three of five clocks wrong | 23 | No violation. **P3 and P9 were unverified,** because `verify` needs a majority of clocks to place the faults. |
+| 63 | As 44, with clocks of +3 s and -600 s | 20 | **Failed at first:** a handover that began just before a `cut-link` counted as an election. `chaos` now counts candidacies by their cause, and it passed. |
+| 64 | `--changes`, idempotent `ledger` with rows of 10 KB, five replicas, `--overlap` | 24 | **Failed at first,** although `verify` passed: the workload wrote documents to rows that it then incremented. With that fixed it passed: 219,872 changes. |
 | 42, 61 | All features at once, five replicas | 22, 20 | **Unverified** for each change of `scanbench`. Seed 42 also had eight false violations; see below. |
 
 | Requirement | Evidence | Holds |
@@ -24,7 +26,7 @@ Wrong clocks came from a build whose `time.Now` has an offset in some nodes.
 | One queue reaches 80% of 16 | 83, 85 and 86% with empty jobs, and 96-105% with jobs of 5 ms | Yes |
 | A stopped consumer fills no disk | `TestSegmentsStayWithinTheLimit`, `TestStoppedConsumerExpiresInsteadOfFillingTheDisk` | Yes |
 | A stopped consumer slows no commit | The table below, and [within 5% on saturated disks](feed-references.md#results) | Within the noise |
-| At peak, a consumer costs under 10% of the CPU time, with a p99 of 2 s | The table below | Yes with small rows |
+| At peak, a consumer costs under 10% of the CPU time, with a p99 of 2 s | The table below | Yes with small rows; not run with 1 KB |
 
 ## False findings of `verify`
 
@@ -37,7 +39,7 @@ An earlier run of seed 42 reported 24,564 violations of P5 and 99,986 unverified
 ## The simulator's excuse for an expired cursor
 
 It accepted any expiry after a fault if any replica of any shard had been copied, and after any pause if a limit was small. Now each voter of that shard needs a cause to lack the cursor's first entry:
-a copy, damage, or a retained log beyond its share. Otherwise the consumer must not have read the shard for the whole retention. 417 random runs with consumers pass, with five expiries.
+a copy, damage, or a retained log beyond its share. Otherwise the consumer must not have read the shard for the whole retention. 1,295 random runs with consumers pass, 158 of them with recoveries, and have 14 expiries.
 The seeded bug `no-retained-changes` expires a cursor after two of three replicas were copied, and is caught.
 
 ## Speed on a quiet machine
