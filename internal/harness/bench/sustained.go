@@ -143,7 +143,9 @@ func findBacklogGrowth(backlogs []uint64, tolerance uint64) (first, last uint64)
 		peaks = append(peaks, slices.Max(backlogs[index*windowSeconds:][:windowSeconds]))
 		medians = append(medians, findMedian(slices.Clone(backlogs[len(backlogs)-(index+1)*windowSeconds:][:windowSeconds])))
 	}
-	if first, last = slices.Max(backlogs[:max(len(backlogs)*2/3, windowSeconds)]), medians[0]; last > first+tolerance {
+	earlyEnd := max(len(backlogs)*2/3, windowSeconds)
+	earlyStart := min(windowSeconds, earlyEnd-windowSeconds) // A burst in the first window would hide the rise.
+	if first, last = slices.Max(backlogs[earlyStart:earlyEnd]), medians[0]; last > first+tolerance {
 		return first, last
 	}
 	slices.Sort(peaks)

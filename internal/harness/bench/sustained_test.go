@@ -95,6 +95,12 @@ func TestBacklogGrowsOnlyByATrendOrALateRise(t *testing.T) {
 		"growth after a fault":    {growFrom(faultTime, 500), []time.Duration{faultTime}, true},
 		"growth before a fault":   {growFrom(0, 500), []time.Duration{duration - 40*time.Second}, true},
 		"growth in the last 30 s": {growFrom(duration-30*time.Second, 50), nil, true},
+		"growth by 10%":           {growFrom(0, 850), nil, true},
+		"late growth after a burst at the start": {
+			func(arrival time.Duration) time.Duration {
+				return max(2*time.Second-arrival, 0) + growFrom(duration-30*time.Second, 50)(arrival)
+			}, nil, true,
+		},
 		"step at a late fault": {
 			func(arrival time.Duration) time.Duration { return arrival / (duration - 25*time.Second) * time.Second }, []time.Duration{duration - 25*time.Second}, true,
 		},
