@@ -223,6 +223,11 @@ func (w *Window) AddSample(sample Sample) {
 		w.disk.factor = max(w.disk.factor, 1)
 	}
 	w.link.compareDelay(w.largestBytes, linkDelay, linkAllowance+allowance+w.context.GetCPUDelay())
+	// A busy machine's packets wait tens of milliseconds for a core. If a window with spare credit shrank for that until it was
+	// full, its own backlog would keep it small. A link that is the limit fills its windows, or exceeds overshootDelay.
+	if w.demandBytes < w.sizeBytes && w.link.excess < overshootDelay {
+		w.link.factor = max(w.link.factor, 1)
+	}
 	if sample.SendTime >= w.roundStart {
 		w.finishRound()
 	}

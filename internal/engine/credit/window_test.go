@@ -160,3 +160,28 @@ func TestJitterOfAnIdleLinkDoesNotCollapseItsWindow(t *testing.T) {
 	r := bottleneck{senderCount: 1, bytesPerSecond: 125 << 20, valueBytes: 1000, latency: time.Millisecond, meanJitter: 40 * time.Millisecond}.run()
 	require.Greater(t, float64(r.servedBytes[0])/measuredDuration.Seconds(), float64(1<<20))
 }
+
+// runDelayedLink returns the least size of a window that carries 1 MB/s while its round trip of 7 ms rises by addedDelay.
+func runDelayedLink(addedDelay time.Duration) (leastBytes int) {
+	context := newTestContext()
+	window := NewWindow(context, 2)
+	leastBytes = window.GetSize()
+	for now := time.Duration(0); now < 3*time.Second; now += time.Millisecond {
+		context.SetTime(now, int64(now))
+		context.RunTimers()
+		if leastBytes = min(leastBytes, window.GetSize()); window.FindLimit(Foreground, 1000).IsReached() {
+			continue
+		}
+		window.Acquire(Foreground, 1000)
+		context.Schedule(7*time.Millisecond+min(now/time.Second, 1)*addedDelay, func() {
+			window.Release(Foreground, 1000)
+			window.AddSample(Sample{SendTime: now, ByteCount: 1000})
+		})
+	}
+	return leastBytes
+}
+
+func TestWindowWithSpareCreditToleratesAModerateDelay(t *testing.T) {
+	require.Equal(t, idleWindowBytes, runDelayedLink(30*time.Millisecond))
+	require.Less(t, runDelayedLink(60*time.Millisecond), idleWindowBytes/4)
+}

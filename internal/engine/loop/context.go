@@ -107,7 +107,10 @@ func (c *Context) QueueDelay() time.Duration { return max(c.InputDelay, c.OtherD
 
 // GetCPUDelay returns the time that a message or a sync may lose on this node for lack of CPU time. It passes about
 // four goroutines, and each may wait for a core. No disk or link is the cause, so no smaller window would save that time.
-func (c *Context) GetCPUDelay() time.Duration { return c.InputDelay + 4*c.CPUWait }
+func (c *Context) GetCPUDelay() time.Duration {
+	const hostPauseTime = 50 * time.Millisecond // A hypervisor also stops the threads of the kernel and of an overlay network.
+	return c.InputDelay + 4*c.CPUWait + time.Duration(c.CPUUsage.StolenShare*float64(hostPauseTime))
+}
 
 // Schedule runs callback on this loop after delay, which must be positive.
 func (c *Context) Schedule(delay time.Duration, callback func()) *timers.Timer {

@@ -36,6 +36,7 @@ type peakCluster struct {
 	// firstCalls has the transactions that wait for their first reply, by stream and handle.
 	firstCalls map[*loadStream]map[uint64]*loadTransaction
 	startTime  time.Duration
+	writeBytes int
 }
 
 const (
@@ -50,7 +51,7 @@ func startPeakCluster(seed int) *peakCluster {
 	load.RowBytes, load.NetworkMicroseconds, load.SyncMicroseconds, load.BystanderRate = noisyRowBytes, 3000, 2500, 0
 	w := load.newWorld(Options{})
 	w.plan.inputCost = peakInputCost
-	c := &peakCluster{loadTraffic: w.startLoadTraffic(&load), firstCalls: map[*loadStream]map[uint64]*loadTransaction{}}
+	c := &peakCluster{loadTraffic: w.startLoadTraffic(&load), firstCalls: map[*loadStream]map[uint64]*loadTransaction{}, writeBytes: noisyRowBytes}
 	oracle := c.flood.oracle
 	c.transfers, c.queues, c.chains = c.flood, w.newLoadClass("queue", oracle), w.newLoadClass("chain", oracle)
 	c.leaderIndexes, c.startTime = make([]int, load.ShardCount), w.now
@@ -100,6 +101,42 @@ func (c *peakCluster) injectPauses(n *node) {
 		n.resources.tunnel.busyUntil = max(n.resources.tunnel.busyUntil, c.now) + duration
 	})
 	repeatPause(func(duration time.Duration) { n.extraDiskLatency = duration / 2 })
+}
+
+// addMachineEffects adds collections and the delays of tunnels, and gives each credit window the bytes per second of real ones.
+func (c *peakCluster) addMachineEffects() {
+	const byteFactor = 3
+	c.writeBytes, c.plan.inputCost = byteFactor*noisyRowBytes, 90*time.Microsecond
+	c.nodes[0].limits.costPerKiB /= byteFactor // All nodes share these limits.
+	for _, n := range c.nodes {
+		c.varyLatency(n)
+		c.injectCollections(n)
+	}
+}
+
+// varyLatency delays the packets of a machine whose tunnel waits for a core, whatever their number:
+// by a mean of 22 ms at half the speed, and of 65 ms with 55% of the time stolen.
+func (c *peakCluster) varyLatency(n *node) {
+	slowdownPercent := (100+n.extraCPUPercent)*100/(100-n.stolenPercent) - 100
+	meanDelay := time.Duration(20*n.stolenPercent*n.stolenPercent+200*slowdownPercent) * time.Microsecond
+	n.extraSendLatency = meanDelay/2 + c.random.drawDuration(meanDelay+1)
+	c.schedule(c.random.drawDuration(300*time.Millisecond), func() { c.varyLatency(n) })
+}
+
+// injectCollections takes two thirds of the time of the loops and the tunnel for 150 ms, about every 12 s, like the garbage collector.
+func (c *peakCluster) injectCollections(n *node) {
+	const sliceTime, sliceCount = 10 * time.Millisecond, 10
+	c.schedule(c.random.drawDuration(24*time.Second), func() {
+		for index := range time.Duration(sliceCount) {
+			c.schedule(index*sliceTime*3/2, func() {
+				for _, l := range n.loops {
+					l.busyUntil, l.busyTime = max(l.busyUntil, c.now)+sliceTime, l.busyTime+sliceTime
+				}
+				n.resources.tunnel.busyUntil = max(n.resources.tunnel.busyUntil, c.now) + sliceTime
+			})
+		}
+		c.injectCollections(n)
+	})
 }
 
 // alternateNoise draws the node's noise from levels again and again, each time for a mean of meanDuration.
@@ -164,7 +201,7 @@ func (c *peakCluster) startTransfer() {
 		}
 		accesses[index].key = makeLoadedRowKey(shard, 4*c.random.IntN(loadedRowCount/4/c.plan.shardCount)+index)
 	}
-	accesses[0].writeBytes, accesses[len(accesses)-1].writeBytes = noisyRowBytes, noisyRowBytes
+	accesses[0].writeBytes, accesses[len(accesses)-1].writeBytes = c.writeBytes, c.writeBytes
 	c.sendFirstCall(c.transfers.newTransaction(accesses...))
 }
 
@@ -176,7 +213,7 @@ func (c *peakCluster) startBacklog(class *loadClass) {
 		if c.lastNumber++; class == c.chains {
 			shard = c.random.IntN(c.plan.shardCount)
 		}
-		return rowAccess{key: fmt.Sprintf("{%d}backlog%d", shard, c.lastNumber), writeBytes: noisyRowBytes}
+		return rowAccess{key: fmt.Sprintf("{%d}backlog%d", shard, c.lastNumber), writeBytes: c.writeBytes}
 	}
 	begin := func(pause time.Duration, accesses ...rowAccess) {
 		txn := class.newTransaction(accesses...)
@@ -239,6 +276,17 @@ func TestTransfersAreTimelyWhenAHostTakesHalfOfAMachine(t *testing.T) {
 	c.finishRun(t)
 }
 
+func TestTransfersAreTimelyWhenThePacketsOfTwoSlowMachinesWait(t *testing.T) {
+	t.Parallel()
+	c := startPeakCluster(*noiseSeed)
+	c.addMachineEffects()
+	c.runFor(3 * time.Second)
+	c.nodes[2].setNoise(hostNoise{10, 80})
+	c.nodes[5].setNoise(hostNoise{30, 20})
+	c.runFor(7*time.Second - 1)
+	c.finishRun(t)
+}
+
 // startMixedNoise follows twelve real machines: three had frequent steal time, three a changing speed without it, and one bursts of 55%.
 func (c *peakCluster) startMixedNoise(seed int) {
 	for index, n := range c.nodes {
@@ -258,6 +306,7 @@ func TestTransfersAreTimelyOnMachinesOfChangingSpeeds(t *testing.T) {
 		t.Skip("it needs -noise-windows, and about 15 s for each")
 	}
 	c := startPeakCluster(*noiseSeed)
+	c.addMachineEffects()
 	c.runFor(3 * time.Second)
 	c.startMixedNoise(*noiseSeed)
 	c.runFor(time.Duration(*noiseWindowCount)*10*time.Second - 3*time.Second - 1)
