@@ -8,9 +8,12 @@ import (
 
 // An overloaded loop cannot wait for the moving averages, which take seconds: all its arrivals of that time would be late.
 const (
-	// A loop is overloaded if its work has waited overloadDelay in overloadCheckCount consecutive checks.
+	// A loop is late if its work has waited overloadDelay in overloadCheckCount consecutive checks.
 	overloadCheckInterval, overloadCheckCount = roundInterval / 2, 2
 	overloadDelay                             = 20 * time.Millisecond
+	// A pause, as for a garbage collection, makes it late too, but that backlog drains by itself. So a late loop is overloaded only if
+	// it falls further behind than maxPauseBacklog, if it stays late for lastingCheckCount checks, or if a host takes starvedShare of its time.
+	maxPauseBacklog, lastingCheckCount, starvedShare = 100 * time.Millisecond, 5, 0.2
 	// reliefDuration is how long the moves for an overload take to have an effect.
 	reliefDuration = 500 * time.Millisecond
 	// overloadRoundCount is the duration of NodeLoad.wasOverloaded, which a lasting overload renews in time.
@@ -31,7 +34,8 @@ type overloadDetector struct {
 	messageCount          int
 	usualRate, recentRate float64
 	lateCheckCount        int
-	reliefEndTime         time.Duration
+	// backlog is the time of usualRate that the late checks have missed.
+	backlog, reliefEndTime time.Duration
 }
 
 // addMessage counts only the delay since the last check, so that one pause cannot make two checks late.
@@ -46,15 +50,18 @@ func (d *overloadDetector) removeShard(workShare float64, now time.Duration) {
 }
 
 // runCheck returns the demand on an overloaded loop, in multiples of what it serves, at most once in each reliefDuration.
-func (d *overloadDetector) runCheck(now, admissionDelay time.Duration) (demand float64, isOverloaded bool) {
+func (d *overloadDetector) runCheck(now, admissionDelay time.Duration, stolenShare float64) (demand float64, isOverloaded bool) {
 	rate := float64(d.messageCount) / max(now-d.checkTime, overloadCheckInterval/2).Seconds()
+	missedTime := time.Duration(float64(now-d.checkTime) * (d.usualRate - rate) / max(d.usualRate, 1))
+	d.backlog = max(d.backlog+missedTime, 0)
 	d.usualRate += usualRateWeight * (rate - d.usualRate)
 	d.recentRate += recentRateWeight * (rate - d.recentRate)
 	if d.lateCheckCount++; d.delaySum/time.Duration(max(d.messageCount, 1))+admissionDelay < overloadDelay {
-		d.lateCheckCount = 0
+		d.lateCheckCount, d.backlog = 0, 0
 	}
 	d.delaySum, d.messageCount, d.checkTime = 0, 0, now
-	if d.lateCheckCount < overloadCheckCount || now < d.reliefEndTime || d.recentRate > maxRateRatio*d.usualRate {
+	isPause := (missedTime <= 0 || d.backlog < maxPauseBacklog) && d.lateCheckCount < lastingCheckCount && stolenShare < starvedShare
+	if d.lateCheckCount < overloadCheckCount || isPause || now < d.reliefEndTime || d.recentRate > maxRateRatio*d.usualRate {
 		return 0, false
 	}
 	d.reliefEndTime = now + reliefDuration
@@ -67,7 +74,7 @@ func (a *Agent) checkOverload() {
 		admissionDelay = context.GetAdmissionDelay()
 	}
 	// A loop with a light load is only recovering from pauses.
-	if demand, isOverloaded := a.overload.runCheck(context.Now(), admissionDelay); isOverloaded && a.load > lightLoad {
+	if demand, isOverloaded := a.overload.runCheck(context.Now(), admissionDelay, context.CPUUsage.StolenShare); isOverloaded && a.load > lightLoad {
 		a.sendSample(loopSample{Load: demand, IsOverloaded: true})
 	}
 }

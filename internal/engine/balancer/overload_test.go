@@ -20,8 +20,9 @@ func (l *testLoop) setAdmissionDelay(delay time.Duration) {
 	l.context.GetAdmissionDelay = func() time.Duration { return delay }
 }
 
-func TestOverloadedLoopPassesOnSomeShardsAtOnce(t *testing.T) {
+func TestStarvedLoopPassesOnSomeShardsAtOnce(t *testing.T) {
 	c := newBusyCluster(t)
+	c.loops[1].context.CPUUsage.StolenShare = starvedShare
 	c.loops[1].setAdmissionDelay(2 * overloadDelay)
 	c.runFor(overloadCheckCount*overloadCheckInterval + 5*stepTime)
 	require.InDelta(t, 3, c.moveCount, 1)
@@ -31,6 +32,15 @@ func TestOverloadedLoopPassesOnSomeShardsAtOnce(t *testing.T) {
 	moveCount := c.moveCount
 	c.runFor(reliefDuration - overloadCheckInterval)
 	require.Equal(t, moveCount, c.moveCount)
+}
+
+func TestLoopThatKeepsItsRateIsOverloadedOnlyIfItStaysLate(t *testing.T) {
+	c := newBusyCluster(t)
+	c.loops[1].setAdmissionDelay(2 * overloadDelay)
+	c.runFor((lastingCheckCount - 1) * overloadCheckInterval)
+	require.Zero(t, c.moveCount)
+	c.runFor(overloadCheckInterval + 5*stepTime)
+	require.InDelta(t, 3, c.moveCount, 1)
 }
 
 func TestOnePauseIsNoOverload(t *testing.T) {
@@ -66,13 +76,20 @@ func TestDemandIsTheRateBeforeTheOverload(t *testing.T) {
 		for range messageCount {
 			detector.addMessage(delay, now)
 		}
-		return detector.runCheck(now, 0)
+		return detector.runCheck(now, 0, 0)
 	}
 	for range 100 {
 		runCheck(1000, time.Millisecond)
 	}
-	runCheck(500, 2*overloadDelay)
-	demand, isOverloaded := runCheck(500, 2*overloadDelay)
+	for _, messageCount := range []int{400, 700, 1400, 1400} { // a pause, and its backlog
+		_, isOverloaded := runCheck(messageCount, 2*overloadDelay)
+		require.False(t, isOverloaded)
+	}
+	for range 100 {
+		runCheck(1000, time.Millisecond)
+	}
+	runCheck(400, 2*overloadDelay)
+	demand, isOverloaded := runCheck(400, 2*overloadDelay)
 	require.True(t, isOverloaded)
-	require.InDelta(t, 1.5, demand, 0.1)
+	require.InDelta(t, 1.7, demand, 0.1)
 }

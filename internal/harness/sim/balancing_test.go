@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 var balancingLoad = flag.String("balancing-load", "", "further flags of `simulate load` for the tests of the balancer")
@@ -84,7 +82,7 @@ func TestNodeOfHalfSpeedGetsFewerLeaders(t *testing.T) {
 	require.Greater(t, share, 0.9)
 }
 
-// Each change costs over a second at half the rate. Seeds give 79-82%, and real processes, with more shards to move, give more.
+// Each change costs over a second at half the rate. Seeds give 81-83%, and real processes, with more shards to move, give more.
 func TestLeadersAvoidASlownessThatMoves(t *testing.T) {
 	traffic := startBalancedCluster(t, "")
 	traffic.saturate()
@@ -96,8 +94,7 @@ func TestLeadersAvoidASlownessThatMoves(t *testing.T) {
 	}
 	share := traffic.measureThroughput(start).CommitRate / evenRate
 	t.Logf("%.0f%% of %.0f/s, with %d moves", 100*share, evenRate, traffic.countBalancingMoves())
-	require.Greater(t, share, 0.78)
-	knownissue.ExpectIntermittentFailure(t, "Every 10 s, another node has half its speed", func(t require.TestingT) { require.Greater(t, share, 0.8) })
+	require.Greater(t, share, 0.8)
 }
 
 func TestHotShardStaysAndItsNeighborsLeave(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/internal/engine/health"
-	"github.com/edgechase/edgechase/internal/harness/knownissue"
 	"github.com/edgechase/edgechase/internal/verify/history"
 )
 
@@ -107,15 +106,7 @@ func TestSharedNoiseMovesNoLeader(t *testing.T) {
 		traffic.runFor(5 * time.Second)
 	}
 	require.Empty(t, traffic.violations)
-	var balancerMoveCount uint64
-	for l := range traffic.listLoops {
-		balancerMoveCount += l.engine.Balancer().GetMoveCount()
-	}
-	require.EqualValues(t, balancerMoveCount, traffic.sumReplicationStats().HandoversStarted, "a node was taken for slow")
-	require.LessOrEqual(t, balancerMoveCount, uint64(1))
-	knownissue.ExpectIntermittentFailure(t, "The backlog of one pause counts as the overload of a busy loop", func(t require.TestingT) {
-		require.Zero(t, balancerMoveCount)
-	})
+	require.Zero(t, traffic.sumReplicationStats().HandoversStarted)
 }
 
 // Within the quota of one time slice, this disk is as fast as its peers.
