@@ -24,7 +24,7 @@
 //     fits the receiver although none knows that sum. Time spent waiting for a CPU does not count: in an event loop, in
 //     the kernel's run queue, or as steal time. Nor does jitter: if a delay has recently fallen by over 30 ms within a
 //     round trip, the rest of that fall, up to 50 ms, is tolerated too. A window with spare credit tolerates 40 ms
-//     more at a link. Nor does the delay count of a sync of under 128 KiB and 20 ms,
+//     more at a link, if its node has several loops. Nor does the delay count of a sync of under 128 KiB and 20 ms,
 //     or 2 MiB and up to 60 ms on a volume of 1,000 IOPS or fewer: it waits for disk operations, which a smaller window
 //     would not save. If a link suddenly holds transfers for over 40 ms, a window of small values drops at once to what
 //     that link delivers. Once a second, all full windows shrink briefly to measure the unloaded value again.

@@ -225,7 +225,7 @@ func (w *Window) AddSample(sample Sample) {
 	w.link.compareDelay(w.largestBytes, linkDelay, linkAllowance+allowance+w.context.GetCPUDelay())
 	// A busy machine's packets wait tens of milliseconds for a core. If a window with spare credit shrank for that until it was
 	// full, its own backlog would keep it small. A link that is the limit fills its windows, or exceeds overshootDelay.
-	if w.demandBytes < w.sizeBytes && w.link.excess < overshootDelay {
+	if w.demandBytes < w.sizeBytes && !w.context.IsLimitedByPackets() && w.link.excess < overshootDelay {
 		w.link.factor = max(w.link.factor, 1)
 	}
 	if sample.SendTime >= w.roundStart {

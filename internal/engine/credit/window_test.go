@@ -164,6 +164,7 @@ func TestJitterOfAnIdleLinkDoesNotCollapseItsWindow(t *testing.T) {
 // runDelayedLink returns the least size of a window that carries 1 MB/s while its round trip of 7 ms rises by addedDelay.
 func runDelayedLink(addedDelay time.Duration) (leastBytes int) {
 	context := newTestContext()
+	context.LoopCount = 2
 	window := NewWindow(context, 2)
 	leastBytes = window.GetSize()
 	for now := time.Duration(0); now < 3*time.Second; now += time.Millisecond {

@@ -109,8 +109,14 @@ func (c *Context) QueueDelay() time.Duration { return max(c.InputDelay, c.OtherD
 // four goroutines, and each may wait for a core. No disk or link is the cause, so no smaller window would save that time.
 func (c *Context) GetCPUDelay() time.Duration {
 	const hostPauseTime = 50 * time.Millisecond // A hypervisor also stops the threads of the kernel and of an overlay network.
+	if c.IsLimitedByPackets() {
+		return c.InputDelay + 4*c.CPUWait
+	}
 	return c.InputDelay + 4*c.CPUWait + time.Duration(c.CPUUsage.StolenShare*float64(hostPauseTime))
 }
+
+// IsLimitedByPackets reports a machine so small that its packets saturate it before its loop does. Their delay is then a queue that windows shorten.
+func (c *Context) IsLimitedByPackets() bool { return c.LoopCount == 1 }
 
 // Schedule runs callback on this loop after delay, which must be positive.
 func (c *Context) Schedule(delay time.Duration, callback func()) *timers.Timer {
