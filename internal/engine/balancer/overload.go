@@ -50,7 +50,7 @@ func (d *overloadDetector) removeShard(workShare float64, now time.Duration) {
 }
 
 // runCheck returns the demand on an overloaded loop, in multiples of what it serves, at most once in each reliefDuration.
-func (d *overloadDetector) runCheck(now, admissionDelay time.Duration, stolenShare float64) (demand float64, isOverloaded bool) {
+func (d *overloadDetector) runCheck(now, admissionDelay time.Duration, isUrgent bool) (demand float64, isOverloaded bool) {
 	rate := float64(d.messageCount) / max(now-d.checkTime, overloadCheckInterval/2).Seconds()
 	missedTime := time.Duration(float64(now-d.checkTime) * (d.usualRate - rate) / max(d.usualRate, 1))
 	d.backlog = max(d.backlog+missedTime, 0)
@@ -60,7 +60,7 @@ func (d *overloadDetector) runCheck(now, admissionDelay time.Duration, stolenSha
 		d.lateCheckCount, d.backlog = 0, 0
 	}
 	d.delaySum, d.messageCount, d.checkTime = 0, 0, now
-	isPause := (missedTime <= 0 || d.backlog < maxPauseBacklog) && d.lateCheckCount < lastingCheckCount && stolenShare < starvedShare
+	isPause := (missedTime <= 0 || d.backlog < maxPauseBacklog) && d.lateCheckCount < lastingCheckCount && !isUrgent
 	if d.lateCheckCount < overloadCheckCount || isPause || now < d.reliefEndTime || d.recentRate > maxRateRatio*d.usualRate {
 		return 0, false
 	}
@@ -73,8 +73,10 @@ func (a *Agent) checkOverload() {
 	if context.GetAdmissionDelay != nil {
 		admissionDelay = context.GetAdmissionDelay()
 	}
+	// On a small machine beside spare nodes, the backlog of a heal delays cycles at once.
+	isUrgent := context.CPUUsage.StolenShare >= starvedShare || len(a.options.Cluster.Nodes) > a.options.Cluster.ShardCount
 	// A loop with a light load is only recovering from pauses.
-	if demand, isOverloaded := a.overload.runCheck(context.Now(), admissionDelay, context.CPUUsage.StolenShare); isOverloaded && a.load > lightLoad {
+	if demand, isOverloaded := a.overload.runCheck(context.Now(), admissionDelay, isUrgent); isOverloaded && a.load > lightLoad {
 		a.sendSample(loopSample{Load: demand, IsOverloaded: true})
 	}
 }

@@ -76,7 +76,7 @@ func TestDemandIsTheRateBeforeTheOverload(t *testing.T) {
 		for range messageCount {
 			detector.addMessage(delay, now)
 		}
-		return detector.runCheck(now, 0, 0)
+		return detector.runCheck(now, 0, false)
 	}
 	for range 100 {
 		runCheck(1000, time.Millisecond)
