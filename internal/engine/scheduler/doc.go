@@ -53,8 +53,8 @@
 // in the last row, where its delay marks transactions for admission. A pin, fence or probe overtakes other messages,
 // unless it depends on one of them, and what it causes is sent at once. An iteration takes 2 ms of input, and then runs
 // its timers and sends its output. It also runs the messages that it sends to its own loop, so a lock call on a local
-// shard needs only one. While a node's loops are over 55% busy on average, they begin their iterations at common ticks,
-// up to 2 ms apart, and write to each socket once per tick. That saves up to a sixth of the CPU time, and adds about 4
+// shard needs only one. While a node's loops are over 65% busy on average, they begin their iterations at common ticks,
+// up to 2 ms apart, and write to each socket once per tick. That saves up to an eighth of the CPU time, and adds about 4
 // ms to a commit. The detector's messages and the syncs of a resolution wait for no tick. Neither do a loop's clients,
 // for 4 ms after it has granted one of them a contended row.
 package scheduler

@@ -10,7 +10,7 @@ import (
 // The values are discussed in journal/node-ticks.md.
 const (
 	// Between these mean utilizations of a node's loops, the interval between its ticks rises from 0 to maxTickInterval.
-	minPacedUtilization, fullyPacedUtilization = 0.55, 0.65
+	minPacedUtilization, fullyPacedUtilization = 0.65, 0.8
 	maxTickInterval                            = 2 * time.Millisecond
 	utilizationWeight                          = 0.25
 	// Beside an input that takes longer than expectedInputTimeout, the wait for a tick matters little.

@@ -38,7 +38,7 @@ func TestTickIntervalFollowsTheMeanUtilization(t *testing.T) {
 	for _, step := range []struct {
 		busyLoopCount    float64
 		expectedInterval time.Duration
-	}{{1, 0}, {2.7, maxTickInterval}, {2.4, maxTickInterval / 2}, {2.1, 0}} {
+	}{{1, 0}, {3.3, maxTickInterval}, {2.9, maxTickInterval / 2}, {2.5, 0}} {
 		for range 30 {
 			pacer.busyTime.Add(int64(step.busyLoopCount * float64(period)))
 			pacer.updateInterval(pacer.sampleTime+period, loopCount)
