@@ -84,6 +84,9 @@ On starved cores one took 2.44 s, although its elections had begun after 1.33 s.
 Each part has a test that fails without it. With heartbeats suspended but not entries, a leader that cannot receive took 2.20 to 2.30 s. Without the last heartbeat, which extends the voter's timeout,
 a black hole of 950 ms ended the term, and an early candidacy delayed failovers to 2.34 s.
 
+A review found one more source of heartbeats: a leader confirms its leadership through its fastest follower alone, and that path ignored the suspension. One snapshot of a tag every 100 ms thus renewed the lease,
+and the failover took 2.30 s again. `spec/leases.pml` now has the suspension (19 million states), beside lost heartbeats, demotions and handovers. It checks P1 and P6, not these times.
+
 **Long round trips remain.** Detection, the pre-vote, the vote and the first commit each add round trips. `chaos --faults black-hole` with three nodes, failovers over 1.5 s, in s:
 
 | Round trip between nodes | Before | After |

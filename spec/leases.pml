@@ -13,6 +13,10 @@
  * With MIXED_TIMERS, the voter and the successors are configured with SHORT_LEASE. The vote carries
  * only the age of the last renewal, here as the rest of LEASE, and the log has the leader's duration.
  * The first successor can log its own duration and fail, and a second one then waits for that.
+ *
+ * With SUSPENSION, the leader can at any time withhold heartbeats and entries from the voter, which still counts as responsive.
+ * A cut in either direction loses a heartbeat or its answer, and a relay delivers it late. A demotion puts another voter into
+ * both quorums, which has not seen the earlier heartbeats.
  */
 #include "common.h"
 
@@ -72,6 +76,12 @@
 #define CAN_ACKNOWLEDGE (!has_voted)
 #endif
 
+#ifdef BUG_DEMOTE_WITHOUT_ENTRY
+#define CAN_DEMOTE true
+#else
+#define CAN_DEMOTE (!is_suspended)
+#endif
+
 #define COUNT_DOWN(timer) timer = (timer > 0 -> timer - 1 : 0)
 #define COUNT_UP(age) age = MIN(age + 1, LEASE + EXTENSION)
 
@@ -95,6 +105,7 @@ byte leader_lost_ticks;
 bool is_table_open = true;
 bool has_edge = true;
 bool is_handed_over;
+bool is_suspended;
 
 /* Voter. */
 byte voter_remainder;
@@ -180,13 +191,14 @@ active proctype run_resolver() {
 	:: ACTION(attempt_age + MARGIN < promised_duration,
 		REQUIRE(P1, has_edge && !is_successor_open);
 		WHEN(is_successor_elected, REACH(abort_under_deposed_leader));
+		WHEN(is_successor_elected && is_suspended, REACH(abort_during_suspension));
 		WHEN(attempt_count == 2 && pin_remaining[0] == 0 && acknowledged_duration[0] > 0, REACH(abort_after_expired_pin)))
 	od
 }
 
 active proctype run_leader() {
 	do
-	:: ACTION(heartbeat == IDLE && is_table_open, heartbeat = SENT)
+	:: ACTION(heartbeat == IDLE && is_table_open && !is_suspended, heartbeat = SENT)
 	:: ACTION(heartbeat == ACKNOWLEDGED, renew_lease())
 	:: ACTION(CAN_PIN(0), pin_edge(0))
 	:: ACTION(CAN_PIN(1), pin_edge(1))
@@ -195,6 +207,13 @@ active proctype run_leader() {
 	:: ACTION(is_table_open && proposed_extension > 0 && applied_extension > 0 && CAN_SHORTEN,
 		proposed_extension = 0; WHEN(IS_PINNED, REACH(lease_shortened_during_short_pin)))
 	:: ACTION(applied_extension != stored_extension, applied_extension = stored_extension)
+#endif
+#ifdef SUSPENSION
+	:: ACTION(is_table_open, is_suspended = !is_suspended)
+	:: ACTION(heartbeat != IDLE, heartbeat = IDLE; heartbeat_age = 0)
+#ifdef BUG_RENEW_WHILE_SUSPENDED
+	:: ACTION(heartbeat == IDLE && is_suspended, renew_lease())
+#endif
 #endif
 	/* A withdrawal or release; a step-down; a handover. */
 	:: ACTION(is_table_open && !IS_PINNED, has_edge = false)
@@ -208,7 +227,11 @@ end:
 	do
 	:: ACTION(heartbeat == SENT && CAN_ACKNOWLEDGE, heartbeat = ACKNOWLEDGED; voter_remainder = LEASE)
 #if EXTENSION > 0
-	:: ACTION(!has_voted, stored_extension = proposed_extension)
+	:: ACTION(!has_voted && !is_suspended, stored_extension = proposed_extension)
+#endif
+#ifdef SUSPENSION
+	/* The entry of a demotion counts as a renewal on the other voter. */
+	:: ACTION(!has_voted && CAN_DEMOTE, voter_remainder = (is_suspended -> 0 : LEASE); WHEN(!is_suspended, stored_extension = proposed_extension))
 #endif
 	:: ACTION(!has_voted, voter_remainder = REMAINDER_AFTER_RESTART)
 	:: ACTION(!has_voted, has_voted = true; reported_remainder = voter_remainder; voter_remainder = 0)
@@ -229,6 +252,7 @@ active proctype run_successor() {
 		WHEN(wait_remaining == 0 && is_table_open && acknowledged_duration[0] > 0, REACH(election_without_lease_wait)));
 	ACTION(wait_remaining == 0,
 		is_successor_open = true;
-		WHEN(is_handed_over && longest_lease_remaining > 0, REACH(handover_without_lease_wait)));
+		WHEN(is_handed_over && longest_lease_remaining > 0, REACH(handover_without_lease_wait));
+		WHEN(is_handed_over && is_suspended, REACH(handover_during_suspension)));
 	ACTION(true, REQUIRE(P6, !IS_SERVING))
 }

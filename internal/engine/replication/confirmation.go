@@ -68,7 +68,8 @@ func (q *confirmationQueue) recordResponse(node model.NodeID, sendTime time.Dura
 
 // sendHeartbeats saves half of the packets if fastestNode completes a quorum.
 func (q *confirmationQueue) sendHeartbeats(leader *leadership) {
-	if q.fastestNode != 0 && leader.followers.hasQuorum(leader.log.membership.Voters, func(f *follower) bool { return f.node == q.fastestNode }) {
+	mayContactFastest := q.fastestNode != 0 && !leader.followers.isContactSuspended(q.fastestNode)
+	if mayContactFastest && leader.followers.hasQuorum(leader.log.membership.Voters, func(f *follower) bool { return f.node == q.fastestNode }) {
 		heartbeat := raftpb.Message{Type: raftpb.MsgHeartbeat, To: uint64(q.fastestNode), Term: leader.log.getTerm()}
 		leader.peers.sendHeartbeat(&heartbeat, leader.log)
 	} else {

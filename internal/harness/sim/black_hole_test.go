@@ -50,6 +50,15 @@ var leaseExtenders = map[string]func(*script){
 	},
 }
 
+// localRequests use shard 0 through node 1.
+var localRequests = map[string]func(s *script, key string){
+	"writes": func(s *script, key string) {
+		s.beginCall(1, step{operation: exclusive, keys: []string{key}}).commitAfter(0)
+	},
+	// The snapshot of one tag opens without an entry, after a heartbeat that confirms the leadership.
+	"snapshots": func(s *script, key string) { s.beginSnapshot(s.getNode(1), "{0}", []string{key}) },
+}
+
 // startBlackHole affects node 1, the first leader of shard 0.
 func (s *script) startBlackHole(isOutgoing bool) (heal func()) {
 	require.EqualValues(s.t, 1, s.locks.tables[0].leader.id)
@@ -66,22 +75,22 @@ func (s *script) measureNextEpoch() time.Duration {
 	return s.now - startTime
 }
 
-// runWithExtendedLease calls check at the start of a black hole at the leader of shard 0, whose coordinator keeps writing to it.
+// runWithExtendedLease calls check at the start of a black hole at the leader of shard 0, whose coordinator repeats one of localRequests.
 func runWithExtendedLease(t *testing.T, check func(s *script, heal func())) {
 	for cause, extendLease := range leaseExtenders {
-		for _, isOutgoing := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s/isOutgoing=%t", cause, isOutgoing), func(t *testing.T) {
-				runScript(t, func(s *script) {
-					extendLease(s)
-					for index := range 9 {
-						s.schedule(time.Duration(index+1)*100*time.Millisecond, func() {
-							s.beginCall(1, step{operation: exclusive, keys: []string{fmt.Sprint("{0}row", index)}}).commitAfter(0)
-						})
-					}
-					check(s, s.startBlackHole(isOutgoing))
-					s.runFor(3 * config.MaxBreakTime)
+		for requestKind, startRequest := range localRequests {
+			for _, isOutgoing := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s/%s/isOutgoing=%t", cause, requestKind, isOutgoing), func(t *testing.T) {
+					runScript(t, func(s *script) {
+						extendLease(s)
+						for index := range 9 {
+							s.schedule(time.Duration(index+1)*100*time.Millisecond, func() { startRequest(s, fmt.Sprint("{0}row", index)) })
+						}
+						check(s, s.startBlackHole(isOutgoing))
+						s.runFor(3 * config.MaxBreakTime)
+					})
 				})
-			})
+			}
 		}
 	}
 }
