@@ -124,7 +124,7 @@ func findCloseTime(cycle []client.CycleMember, members []*attempt) (closeTime ti
 		waiter, holder := members[index], members[(index+1)%len(members)]
 		waitIndex := waiter.findWait(edge)
 		grantIndex := slices.IndexFunc(holder.Calls, func(call *lockCall) bool {
-			return call.hasKey(edge.Key) && call.isGranted() && (call.IsExclusive || edge.Exclusive)
+			return call.hasKey(edge.Key) && call.isGranted() && (call.IsExclusive || waitIndex >= 0 && waiter.Calls[waitIndex].IsExclusive)
 		})
 		if waitIndex < 0 || grantIndex < 0 || index == 0 && waiter.Calls[waitIndex].isGranted() {
 			return 0, fmt.Errorf("member %v has no such wait, or %q has no conflicting grant", edge, holder.Label)

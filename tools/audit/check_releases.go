@@ -28,7 +28,10 @@ func (c *checker) checkReleaseOrder(victim *attempt, members []*attempt) {
 
 // findWait returns the index of the call that requested edge, or -1.
 func (a *attempt) findWait(edge client.CycleMember) int {
-	return slices.IndexFunc(a.Calls, func(call *lockCall) bool { return call.hasKey(edge.Key) && call.IsExclusive == edge.Exclusive })
+	return slices.IndexFunc(a.Calls, func(call *lockCall) bool {
+		// A writer waits for a prefix in a mode that is not exclusive.
+		return call.hasKey(edge.Key) && (call.IsExclusive == edge.Exclusive || edge.IsPrefix && call.IsExclusive)
+	})
 }
 
 // findHeldKey returns the first granted key that matches, or "".

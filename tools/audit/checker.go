@@ -54,6 +54,9 @@ func checkRecording(scenarios []*scenario, faults faultSchedule, recoveryTime ti
 			c.checkOutcome(a)
 			c.checkLookup(a)
 		}
+		if s.Group != nil {
+			c.checkGroup(s)
+		}
 		c.checkVictimCount(s)
 		c.checkPlannedCycle(s)
 	}
@@ -61,6 +64,7 @@ func checkRecording(scenarios []*scenario, faults faultSchedule, recoveryTime ti
 	c.checkFinalRead()
 	c.checkMutualExclusion()
 	c.checkDeadlocks()
+	c.checkFeeds()
 	c.report.OK = len(c.report.Violations) == 0
 	return c.report
 }

@@ -70,12 +70,16 @@ func (f *fixture) addReader(label string, calls ...*lockCall) {
 	f.extraAttempts = append(f.extraAttempts, newCommittedAttempt(label, nil, calls...))
 }
 
-func (f *fixture) runChecker(hasSharedClock bool) report {
-	return checkRecording([]*scenario{
+func (f *fixture) listScenarios() []*scenario {
+	return []*scenario{
 		f.ring,
 		{Kind: "ordered", Attempts: append(f.extraAttempts, f.updater)},
 		{Kind: finalReadKind, Attempts: []*attempt{f.finalRead}},
-	}, f.faults, time.Second, hasSharedClock)
+	}
+}
+
+func (f *fixture) runChecker(hasSharedClock bool) report {
+	return checkRecording(f.listScenarios(), f.faults, time.Second, hasSharedClock)
 }
 
 // addOutage gives the victim a row on shard 3 of 4, which is stopped from start to end.
@@ -125,6 +129,10 @@ func TestCheckerRejectsBadRecords(t *testing.T) {
 		{"wrong key", "P1 false cycle", func(f *fixture) { f.victim.Deadlock.Cycle[1].Key = "a" }},
 		{"compatible modes", "P1 false cycle", func(f *fixture) {
 			f.victim.Deadlock.Cycle[0].Exclusive, f.victim.Calls[1].IsExclusive, f.survivor.Calls[0].IsExclusive = false, false, false
+		}},
+		{"scan waits for a reader", "P1 false cycle", func(f *fixture) {
+			f.victim.Deadlock.Cycle[0].Exclusive, f.victim.Deadlock.Cycle[0].IsPrefix = false, true
+			f.victim.Calls[1].IsExclusive, f.survivor.Calls[0].IsExclusive = false, false
 		}},
 		{"waits at different times", "P1 false cycle", func(f *fixture) { f.survivor.Calls[1].End = 35 }},
 		{"abort after a member's timeout", "P1 cycle had ended", func(f *fixture) {
@@ -177,6 +185,9 @@ func TestCheckerAcceptsValidRecords(t *testing.T) {
 		"refused at begin":        func(f *fixture) { f.addAbort(overloaded) },
 		"outage after the abort":  func(f *fixture) { f.addOutage(46, 70) },
 		"regrant after an outage": func(f *fixture) { f.addOutage(35, 48) },
+		"writer waits for a prefix": func(f *fixture) {
+			f.victim.Deadlock.Cycle[1].Exclusive, f.victim.Deadlock.Cycle[1].IsPrefix, f.victim.Calls[0].IsExclusive = false, true, false
+		},
 		"abort during a fault": func(f *fixture) {
 			f.faults = faultSchedule{{Start: 4 * second, End: 0}}
 			f.addAbort(unavailable)

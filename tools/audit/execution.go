@@ -76,6 +76,15 @@ func (e *execution) lockRows(ctx context.Context, request lockRequest) ([]client
 	if request.IsNoWait {
 		option = client.WithNoWait()
 	}
+	if request.IsScan {
+		scanned, err := e.txn.Scan(ctx, request.Keys[0], client.ScanOptions{}, option)
+		if err != nil {
+			return nil, err
+		} else if len(scanned) == 0 {
+			return []client.Row{{}}, nil
+		}
+		return []client.Row{{Value: scanned[0].Value, Exists: true}}, nil
+	}
 	if request.IsExclusive {
 		return e.txn.GetManyForUpdate(ctx, request.Keys, option)
 	}
@@ -132,14 +141,18 @@ func lookUpOutcome(ctx context.Context, store *client.Client, record *attempt) {
 	if record.Outcome != outcomeUnknown && !isSampled {
 		return
 	}
-	record.LookupOutcome = outcomeUnknown
+	record.LookupOutcome = waitForOutcome(ctx, store, record.TxnID, record.FirstWriteKey)
+	record.LookupEnd = readClock()
+}
+
+// waitForOutcome repeats a lookup until it is answered, or returns outcomeUnknown when ctx ends.
+func waitForOutcome(ctx context.Context, store *client.Client, txnID, firstWriteKey string) string {
 	for ; ctx.Err() == nil; time.Sleep(retryInterval) {
-		if isCommitted, err := store.LookUpOutcome(ctx, record.TxnID, record.FirstWriteKey); err == nil {
-			record.LookupOutcome, record.LookupEnd = lockLost, readClock()
-			if isCommitted {
-				record.LookupOutcome = committed
-			}
-			return
+		if isCommitted, err := store.LookUpOutcome(ctx, txnID, firstWriteKey); isCommitted {
+			return committed
+		} else if err == nil {
+			return lockLost
 		}
 	}
+	return outcomeUnknown
 }

@@ -51,6 +51,11 @@ func (s faultSchedule) overlapsInterval(start, end timestamp, recoveryTime time.
 	return slices.ContainsFunc(s, func(f *fault) bool { return f.Start <= end && start <= f.getEnd().add(recoveryTime) })
 }
 
+// hasStartInInterval reports whether a fault began in [start, end].
+func (s faultSchedule) hasStartInInterval(start, end timestamp) bool {
+	return slices.ContainsFunc(s, func(f *fault) bool { return start <= f.Start && f.Start <= end })
+}
+
 // measureHealthyTime returns the length of the longest part of [start, end] without a fault.
 func (s faultSchedule) measureHealthyTime(start, end timestamp) (longest time.Duration) {
 	for _, f := range s {

@@ -40,6 +40,7 @@ var workloads = []workload{
 	{"delete", 2, 20 * time.Millisecond, (*planner).planDelete},
 	{"disconnect", 2, 300 * time.Millisecond, (*planner).planDisconnect},
 	{"ring", 3, 100 * time.Millisecond, (*planner).planShortRing},
+	{"scan-ring", 1, 100 * time.Millisecond, (*planner).planScanRing},
 	{"long-ring", 1, 3 * time.Second, func(p *planner) plan { return p.planRing(7 + rand.N(294)) }},
 	{"race", 3, 100 * time.Millisecond, (*planner).planRace},
 	{"upgrade", 1, 200 * time.Millisecond, (*planner).planUpgrade},
@@ -170,6 +171,21 @@ func (p *planner) planShortRing() plan {
 		initialRequests: requestExclusive(p.createKeys(1)...),
 		requests:        ring.members[0].requests,
 	})
+	return ring
+}
+
+// planScanRing is a ring in which each edge is a scan that waits for a writer, or a writer that waits for a scan.
+func (p *planner) planScanRing() plan {
+	ring := p.planRing(2 + rand.N(5))
+	for index := range ring.members {
+		waiter, holder := &ring.members[index], &ring.members[(index+1)%len(ring.members)]
+		scan := []lockRequest{{Keys: waiter.requests[0].Keys, IsScan: true}}
+		if rand.N(2) == 0 {
+			waiter.requests = scan
+		} else {
+			holder.initialRequests = scan
+		}
+	}
 	return ring
 }
 

@@ -24,6 +24,9 @@ const (
 	lockLost         = "LOCK_LOST"
 	overloaded       = "OVERLOADED"
 	outcomeUnknown   = "OUTCOME_UNKNOWN"
+	conditionFailed  = "CONDITION_FAILED"
+	snapshotExpired  = "SNAPSHOT_EXPIRED"
+	keyReused        = "KEY_REUSED"
 )
 
 // timestamp is Unix time in microseconds.
@@ -42,12 +45,14 @@ func (t timestamp) sub(earlier timestamp) time.Duration {
 	return time.Duration(t-earlier) * time.Microsecond
 }
 
-// scenario is one line of a recording: the transactions of one plan.
+// scenario is one line of a recording: the transactions of one plan, a group, or a feed of all groups.
 type scenario struct {
 	Kind string
 	// MinVictims applies outside fault windows, and MaxVictims always.
 	MinVictims, MaxVictims int
-	Attempts               []*attempt
+	Attempts               []*attempt `json:",omitempty"`
+	Group                  *group     `json:",omitempty"`
+	Feed                   *feed      `json:",omitempty"`
 }
 
 // attempt is everything that one transaction sent and received.
@@ -75,7 +80,9 @@ type attempt struct {
 
 // lockRequest holds the arguments of a lock call.
 type lockRequest struct {
-	Keys        []string
+	Keys []string
+	// IsScan means a Scan whose prefix is the only key.
+	IsScan      bool          `json:",omitempty"`
 	IsExclusive bool          `json:",omitempty"`
 	IsNoWait    bool          `json:",omitempty"`
 	Timeout     time.Duration `json:",omitempty"`
@@ -122,7 +129,7 @@ func validateScenario(s *scenario) error {
 			return fmt.Errorf("attempt %d must have calls, each with no version or one per key", index)
 		}
 	}
-	return nil
+	return validateGroup(s.Group)
 }
 
 // readJSONLines decodes and validates every record of the file at path.

@@ -39,8 +39,10 @@ type recorder struct {
 	planner
 	clientOptions client.Options
 	// stores holds a client with shard affinity and one without, so that coordinators vary.
-	stores       [2]*client.Client
-	attemptCount atomic.Int64
+	stores [2]*client.Client
+	// nodeStores holds a client for each node, with only that node's address.
+	nodeStores               []*client.Client
+	attemptCount, groupCount atomic.Int64
 
 	mutex       sync.Mutex
 	encoder     *json.Encoder
@@ -65,13 +67,39 @@ func recordRun(ctx context.Context, options recordOptions, output io.Writer) (er
 		}
 		defer r.stores[index].Close()
 	}
+	for _, address := range r.clientOptions.Addresses {
+		store, err := r.connectToNode(ctx, address, options.completionTimeout)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		r.nodeStores = append(r.nodeStores, store)
+	}
 	end := time.Now().Add(options.duration)
 	ctx, cancel := context.WithDeadline(ctx, end.Add(options.maxHoldTime+options.completionTimeout))
 	defer cancel()
+	var groups sync.WaitGroup
+	groups.Go(func() { r.recordGroups(ctx, options.scale, end) })
 	r.runWorkloads(ctx, options.scale, end)
 	log.Printf("%d transactions ended; reading %d keys", r.attemptCount.Load(), len(r.writtenKeys))
 	r.runFinalRead(ctx)
+	groups.Wait()
 	return r.writeErr
+}
+
+// connectToNode retries until timeout, because a fault may have begun.
+func (r *recorder) connectToNode(ctx context.Context, address string, timeout time.Duration) (*client.Client, error) {
+	options := r.clientOptions
+	options.Addresses = []string{address}
+	for deadline := time.Now().Add(timeout); ; time.Sleep(retryInterval) {
+		if store, err := client.Connect(ctx, options); err == nil || time.Now().After(deadline) {
+			return store, err
+		}
+	}
+}
+
+func (r *recorder) createLabel() string {
+	return fmt.Sprintf("audit-%s-%d", r.runID, r.attemptCount.Add(1))
 }
 
 func (r *recorder) runWorkloads(ctx context.Context, scale int, end time.Time) {
@@ -115,14 +143,17 @@ func (r *recorder) runScenario(ctx context.Context, kind string, p plan) *scenar
 		members.Go(func() { result.Attempts[index] = r.runAttempt(ctx, member, &barrier) })
 	}
 	members.Wait()
+	r.writeScenario(result)
+	return result
+}
 
+func (r *recorder) writeScenario(result *scenario) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, a := range result.Attempts {
 		maps.Copy(r.writtenKeys, a.Writes)
 	}
 	r.writeErr = cmp.Or(r.writeErr, r.encoder.Encode(result))
-	return result
 }
 
 func (r *recorder) runAttempt(ctx context.Context, member memberPlan, barrier *sync.WaitGroup) *attempt {
@@ -136,7 +167,7 @@ func (r *recorder) runAttempt(ctx context.Context, member memberPlan, barrier *s
 			member.disconnectDelay = 0 // No node answers; the shared client records the effect.
 		}
 	}
-	record := runMember(ctx, store, fmt.Sprintf("audit-%s-%d", r.runID, r.attemptCount.Add(1)), member, barrier)
+	record := runMember(ctx, store, r.createLabel(), member, barrier)
 	lookUpOutcome(ctx, sharedStore, record)
 	return record
 }

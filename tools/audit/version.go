@@ -29,12 +29,16 @@ func (v version) getMirrorVersion() version {
 	return v
 }
 
-// encodeVersion appends padding of up to 512 bytes that depends on key and v, which
+// encodeVersion appends padding of up to 512 bytes, or for one value in 32 up to 32 KiB, that depends on key and v, which
 // exposes a truncated value or the value of another key.
 func encodeVersion(key string, v version) []byte {
 	header := fmt.Sprintf("%d %s ", v.Sequence, v.Writer)
 	checksum := crc32.ChecksumIEEE([]byte(key + header))
-	return []byte(header + strings.Repeat(fmt.Sprintf("%08x", checksum), int(1+checksum%64)))
+	repeatCount := int(1 + checksum%64)
+	if checksum>>27 == 0 {
+		repeatCount *= 64
+	}
+	return []byte(header + strings.Repeat(fmt.Sprintf("%08x", checksum), repeatCount))
 }
 
 // decodeVersion returns sequence number -1 for a value that encodeVersion cannot have produced.
@@ -47,4 +51,32 @@ func decodeVersion(key string, row client.Row) (v version) {
 		return version{Sequence: -1, Writer: fmt.Sprintf("corrupt value %.80q", row.Value)}
 	}
 	return v
+}
+
+// encodeValue returns the stored form of a value of a group's row: a counter's number itself, or a version with that writer.
+func encodeValue(key, value string) []byte {
+	if isCounterKey(key) {
+		return []byte(value)
+	}
+	return encodeVersion(key, version{Sequence: 1, Writer: value})
+}
+
+// decodeValue returns "" for an absent row.
+func decodeValue(key string, stored client.Row) string {
+	if isCounterKey(key) && len(stored.Value) > 0 {
+		return string(stored.Value)
+	}
+	return decodeVersion(key, stored).Writer
+}
+
+// maxFailedValueBytes is the size to which an idempotent call truncates the value that its failed step has found.
+const maxFailedValueBytes = 1024
+
+// decodeFailedValue is decodeValue for a value that may be truncated to maxFailedValueBytes.
+func decodeFailedValue(key string, found client.Row) string {
+	if fields := strings.Fields(string(found.Value)); len(found.Value) == maxFailedValueBytes && len(fields) > 1 &&
+		bytes.HasPrefix(encodeValue(key, fields[1]), found.Value) {
+		return fields[1]
+	}
+	return decodeValue(key, found)
 }
