@@ -11,6 +11,7 @@ Add each new entry under its subject. A test in `internal/harness/manualtest` fa
 - [Bugs found by checkers and fault tests](bugs.md)
 - [Faults that need two features](feature-interactions.md)
 - [Independent check](independent-check.md)
+- [The check of the eighth release](final-check.md)
 - [Independent checks of overload](independent-overload-check.md)
 - [Review of the checks](check-review.md)
 - [Tests that were changed after they failed](changed-tests.md)
