@@ -35,7 +35,7 @@ The fuzzers, stress programs and fault schedules that had found those bugs also 
 
 The seven releases are 300e835, e513714, f518601, 29b3b31, 1c38a0b, b586b751 and 0fdc673b. Each ran four nodes with TLS and 24 shards, under a program built with its own client.
 Sixteen workers commit numbered transactions, so a worker's last number determines all its rows, and must lie between its last acknowledged and its last attempted one.
-That gives 9,400-11,300 rows, with values from empty to 1 MiB (35-42 of those), keys of 1 KB or with invalid UTF-8, values that begin with the value-file marker, and 2,300-2,900 deleted rows.
+That gives 9,400-11,300 rows, with values from empty to 1 MiB (35-43 of those), keys of 1 KB or with invalid UTF-8, values that begin with the value-file marker, and 2,300-2,900 deleted rows.
 
 After the upgrade, every row was compared through transactions and through `export`, as was each field of ten certificates, and 16 commits were looked up. Both clients then wrote more.
 One node was emptied, all were killed, the earlier binary had to refuse a directory, and the rows were compared again without another node.
