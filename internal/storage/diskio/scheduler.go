@@ -25,8 +25,9 @@ type Scheduler struct {
 	// missTime is the summed time.Duration of those reads.
 	missTime atomic.Int64
 	// probeEnd is closed at the end of the probe in progress, and nil without one.
-	probeEnd atomic.Pointer[chan struct{}]
-	reads    readCounters
+	probeEnd     atomic.Pointer[chan struct{}]
+	reads        readCounters
+	hasSyncedLog atomic.Bool
 
 	mutex  sync.Mutex
 	policy diskshare.Policy
@@ -135,9 +136,18 @@ func (s *Scheduler) AppendFrame(buffer, content []byte) []byte {
 	return compression.AppendFrame(buffer, content, compression.Fast)
 }
 
-// RunLogSync runs a durable write of byteCount bytes to the Raft log. It waits only for a probe.
+// RunLogSync runs a durable write of byteCount bytes to the Raft log. It waits only for a probe, except that the first
+// excludes all pieces: delays count from the fastest sync, which would include the queue of a disk that is saturated from the start.
 func (s *Scheduler) RunLogSync(byteCount int, write func() error) error {
-	s.waitForProbe()
+	if s.hasSyncedLog.Swap(true) {
+		s.waitForProbe()
+	} else {
+		select {
+		case s.pieceSlot <- struct{}{}:
+			defer func() { <-s.pieceSlot }()
+		case <-time.After(diskshare.MaxProbePause):
+		}
+	}
 	start := time.Now()
 	s.throttle.waitForTransfer(byteCount, flushOperations)
 	err := write()

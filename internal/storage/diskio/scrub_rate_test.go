@@ -35,9 +35,10 @@ func TestLateScrubOfASaturatedDiskCoversATerabyteInAWeek(t *testing.T) {
 					assert.NoError(t, request())
 				}
 			}
-			syncLog := func() error { return scheduler.RunLogSync(128<<10, func() error { return nil }) }
-			require.NoError(t, syncLog()) // Delays count from the fastest log sync, so one must precede the load.
-			go repeat(syncLog)
+			go repeat(func() error {
+				time.Sleep(time.Microsecond) // The first sync arrives behind a piece.
+				return scheduler.RunLogSync(128<<10, func() error { return nil })
+			})
 			go repeat(func() error {
 				return scheduler.RunPiece(nil, diskshare.Checkpoint, func() (int, error) { return scheduler.GetPieceBytes(diskshare.Checkpoint), nil })
 			})
