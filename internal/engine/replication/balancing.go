@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/model"
 )
@@ -11,6 +12,32 @@ const minHealthyTicks = 30
 
 // minUrgentHealthyTicks replaces minHealthyTicks if the leader needsUrgentHandovers, and the voter has no timeout extension.
 const minUrgentHealthyTicks = 2
+
+const (
+	// A leader whose machine loses maxLeaderStolenShare of its time cannot absorb the backlog of a heal within config.MaxBreakTime.
+	// The gap to maxTargetStolenShare keeps it from moving between equal machines.
+	maxLeaderStolenShare, maxTargetStolenShare = 0.4, 0.3
+	// minStarvedTenure lets the holders of the previous epoch reclaim their locks, which a move would end.
+	minStarvedTenure = 1500 * time.Millisecond
+)
+
+// exceedsTargetStolenShare includes the latest sample, because a follower's average may lag behind that of a leader on the same host.
+func (e *environment) exceedsTargetStolenShare() bool {
+	return max(e.starvation.stolenShare, e.context.CPUUsage.StolenShare) >= maxTargetStolenShare
+}
+
+// planForStealTime moves a leader to a spare node with less steal time, however light its load is. Package balancer
+// waits for a queue, behind which its offer and the handover then take over a second. See journal/starved-machines.md.
+func (p *handoverPlanner) planForStealTime() handoverPlan {
+	env := p.env
+	if !env.hasSpareNodes() || env.starvation.stolenShare < maxLeaderStolenShare || env.tickCount < p.electionTick+env.countTicks(minStarvedTenure) {
+		return handoverPlan{}
+	}
+	target := p.findCaughtUpVoter(p.log.membership.Desired, func(f *follower) bool {
+		return f.healthyTicks >= minUrgentHealthyTicks && !f.isOccupied
+	})
+	return handoverPlan{target: target, isAvoided: target != 0}
+}
 
 // needsUrgentHandovers reports a starved node in a cluster of small machines. The backlog of a heal
 // fills its packet queue at once, so its moves for the balancer take as few round trips as those of an avoided node.

@@ -11,7 +11,7 @@ import (
 
 const handoverRetryTicks = 10
 
-// handoverPlanner moves a leadership away from a replica that drains, is damaged, is avoided or is no longer desired.
+// handoverPlanner moves a leadership away from a replica that drains, is damaged, is avoided, is starved or is no longer desired.
 type handoverPlanner struct {
 	env             *environment
 	log             *replicaLog
@@ -21,6 +21,7 @@ type handoverPlanner struct {
 	reconfiguration *reconfiguration
 
 	nextAttemptTick int
+	electionTick    int
 	// wasAvoided is handoverPlan.isAvoided of the last attempt.
 	wasAvoided bool
 }
@@ -41,8 +42,11 @@ func (p *handoverPlanner) planHandover() (plan handoverPlan) {
 	if plan.isAvoided && !p.wasAvoided { // An attempt of the balancer may have lacked a lease, and the ticks of a starved loop are rare.
 		p.nextAttemptTick = 0
 	}
-	if !p.canStart() || !mustLeave && !plan.isAvoided {
+	if !p.canStart() {
 		return plan
+	}
+	if !mustLeave && !plan.isAvoided {
+		return p.planForStealTime()
 	}
 	candidates := members.Desired
 	if p.isUnfit() || plan.isAvoided {

@@ -57,6 +57,35 @@ func TestStallOfAStarvedMachineEndsNoTerm(t *testing.T) {
 	}
 }
 
+// The load is too light for a queue, so the balancer moves nothing.
+func TestStarvedLeaderMovesToASpareFollowerWithLessStealTime(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		stolenPercents      []int
+		expectedLeaderIndex int
+	}{
+		"one follower has less":    {[]int{50, 35, 25}, 2},
+		"no follower has less":     {[]int{50, 35, 35}, 0},
+		"under the leader's limit": {[]int{35, 0, 0}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startSlowNodeRun(t, "--nodes 24 --shards 8 --rate 400 --packet-us 125")
+			voters, epoch := r.cluster.GetInitialReplicas(0), r.locks.tables[0].epoch
+			for index, id := range voters {
+				r.getNode(id).setStealTime(test.stolenPercents[index])
+			}
+			for range 3 {
+				r.runFor(time.Second)
+				require.Equal(t, voters[test.expectedLeaderIndex], r.locks.tables[0].leader.id)
+			}
+			require.Equal(t, epoch, r.locks.tables[0].epoch)
+			require.Zero(t, r.meter.failureCount)
+			require.Empty(t, r.violations)
+		})
+	}
+}
+
 func TestStarvedLeaderIsReplacedInTimeAfterAPowerLoss(t *testing.T) {
 	t.Parallel()
 	r, voters := startStarvedShard(t, 40)
