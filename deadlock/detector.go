@@ -99,8 +99,8 @@ func (d *Detector) AddWait(description Wait) {
 	}
 	if wait.IsUpgrade {
 		d.upgrades.addUpgrader(wait)
-	} else if lock.suspension.isSuspended && lock.isWidelyShared() && len(wait.HeldShards) > 0 {
-		lock.suspension.needsSweep = true
+	} else if s := &lock.suspension; (s.isSuspended || s.isClaimed) && lock.isWidelyShared() && len(wait.HeldShards) > 0 {
+		s.needsSweep = true
 	}
 }
 

@@ -98,9 +98,9 @@
 //  5. Resume. The sweep raises ranks so that every kept edge rises, and discards its graph. After a cooldown of 2 to
 //     250 ms, which grows with the sweep's cost, each suspended lock launches the probe that it owes. That stops after
 //     one edge unless the graph has changed. A lock that has withheld another probe since its report, or has no budget
-//     yet, sweeps again instead. So does one with over 8 holders and a new waiter that holds locks. Such a lock also
-//     postpones its probe by up to 800 ms for its event loop's bulk resolutions, or for as long as one of its own waits
-//     is a planned victim. It starts no search while those are congested.
+//     yet, sweeps again instead. So does one with over 8 holders and a new waiter that holds locks. While its event
+//     loop has bulk resolutions, such a lock postpones its probe by 24 cooldowns, or for as long as one of its own
+//     waits is a planned victim. While those are congested, its next sweep waits for the same 24 cooldowns.
 //
 // Suppose that W holds row m and waits on row r, which R1, R2 and R3 share while they wait on m. From oldest to
 // youngest they are R1, W, R2 and R3. Breaking one cycle at a time could abort R3, R2 and then W. The plan keeps R1,
@@ -183,7 +183,7 @@
 //
 // Started together, tens of thousands of resolutions would outlast their pins, and delay every other cycle. So beyond
 // the first 32 victims of a plan (fewer if they hold over 512 contended rows), or 32 upgraders at once, resolutions are
-// bulk. They take the same steps, but:
+// bulk. So are all but two of a dense graph beside many sweeps or bulk resolutions. They take the same steps, but:
 //
 // Rules:
 //   - An event loop runs an eighth of its backlog at a time, counted in the victims' held shards: at least 120 for each

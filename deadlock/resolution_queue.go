@@ -29,6 +29,8 @@ const (
 	maxUrgentVictims = 32
 	// maxUrgentEdges likewise limits the contended locks that the victims of a plan hold.
 	maxUrgentEdges = 512
+	// maxUrgentVictimsInBurst applies to graphs with minDenseEntries holders and waits; see sweep.getMaxUrgentCount.
+	maxUrgentVictimsInBurst, minDenseEntries = 2, 256
 )
 
 // resolutionBacklog has the queued resolutions of one Detector.
@@ -79,8 +81,10 @@ func (q *resolutionQueue) getRoundSize() int {
 	return min(max(q.peakWeight/backlogRoundCount, minSize), maxSize) >> q.halvingCount
 }
 
+func (q *resolutionQueue) isBusy() bool { return q.runningWeight+q.waitingWeight > 0 }
+
 func (q *resolutionQueue) isCongested() bool {
-	return (q.hasSlowReply || q.remainingCongestedTicks > 0) && q.runningWeight+q.waitingWeight > 0
+	return (q.hasSlowReply || q.remainingCongestedTicks > 0) && q.isBusy()
 }
 
 func (q *resolutionQueue) getProbeTimeout() time.Duration {
@@ -152,7 +156,7 @@ func (q *resolutionQueue) scheduleTick() {
 }
 
 func (q *resolutionQueue) handleTick() {
-	q.hasPlans = q.hasPlans && q.runningWeight+q.waitingWeight > 0
+	q.hasPlans = q.hasPlans && q.isBusy()
 	switch {
 	case q.hasSlowReply:
 		q.remainingCongestedTicks = congestedTickCount
@@ -170,7 +174,7 @@ func (q *resolutionQueue) handleTick() {
 	if q.waitingWeight == 0 {
 		q.peakWeight, q.peakBacklogCount = 0, 0
 	}
-	if q.waitingWeight > 0 || q.runningWeight > 0 || q.halvingCount > 0 || q.remainingCongestedTicks > 0 {
+	if q.isBusy() || q.halvingCount > 0 || q.remainingCongestedTicks > 0 {
 		q.scheduleTick()
 		q.startAttempts(maxStartsPerTick)
 	}

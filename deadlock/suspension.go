@@ -17,9 +17,10 @@ const (
 	// maxSweepAttempts is how often a widely shared lock sweeps in vain before it resumes anyway. Sweeps
 	// time out behind a backlog of probes, and resuming at once would add to that backlog.
 	maxSweepAttempts = 4
-	// A widely shared lock postpones its resumption during bulk resolutions, because most of its holders are about to leave.
-	resumptionPostponement = 50 * time.Millisecond
-	maxPostponements       = 16
+	// During bulk resolutions, a widely shared lock lets postponementFactor cooldowns pass after a sweep. That follows the size of its
+	// own graph, and not the backlog of all graphs, which its cycles cannot wait for (P3). It checks again after each postponementInterval.
+	postponementFactor   = 24
+	postponementInterval = 50 * time.Millisecond
 	// maxOpenSweeps bounds suspension.openSweeps, since the end of a sweep can be lost.
 	maxOpenSweeps = 32
 )
@@ -38,7 +39,6 @@ type suspension struct {
 	needsSweep bool
 	// remainingAttempts is positive until a sweep of the lock is complete, or maxSweepAttempts have been made.
 	remainingAttempts int8
-	postponementCount uint8
 	sweepDelayCount   uint8
 	// claim is the sweep that the lock is part of, if isClaimed is set and pausedUntil has not passed.
 	isClaimed bool
@@ -50,12 +50,23 @@ type suspension struct {
 	reportedAt time.Duration
 	// pausedUntil is the end of the claim, or of the cooldown after it.
 	pausedUntil time.Duration
+	// postponedUntil replaces pausedUntil during bulk resolutions; see postponementFactor.
+	postponedUntil time.Duration
 	// timerNumber identifies the only valid timer of scheduleResumption.
 	timerNumber uint32
 }
 
 func (s *suspension) wasClaimedBy(id sweepID) bool {
 	return s.claim == id || slices.Contains(s.openSweeps, id)
+}
+
+func (s *suspension) endClaim(end *sweepEnd, now time.Duration) {
+	cooldown := min(end.cooldown, maxCooldown)
+	postponement := postponementFactor * cooldown
+	if !end.isComplete { // The cycles of the lock may have no plan.
+		postponement = min(postponement, maxCooldown)
+	}
+	s.isClaimed, s.pausedUntil, s.postponedUntil = false, now+cooldown, max(s.postponedUntil, now+postponement)
 }
 
 // suspender stops the probes of a lock that is over its budget, starts its sweep, and resumes it.
@@ -100,20 +111,18 @@ func (p *suspender) scheduleWithJitter(lock *vertex, maxJitter time.Duration) {
 func (p *suspender) resumeOrSweep(lock *vertex) {
 	s := &lock.suspension
 	assertInvariant(s.isSuspended, "a lock that is not suspended has a resumption timer")
+	now := p.env.host.Now()
+	mustSweep := s.needsSweep || s.remainingAttempts > 0 || lock.budgets.fanOuts.getDelay(now) > 0
 	switch {
-	case p.env.host.Now() < s.pausedUntil:
+	case now < s.pausedUntil:
 		p.scheduleResumption(lock)
-	case lock.isWidelyShared() && p.queue.isCongested(): // A sweep or probes would only add to the backlog.
-		s.pausedUntil = p.env.host.Now() + resumptionPostponement
+	case p.shouldPostpone(lock, mustSweep):
+		s.pausedUntil = now + postponementInterval
 		p.scheduleResumption(lock)
-	case s.needsSweep || s.remainingAttempts > 0 || lock.budgets.fanOuts.getDelay(p.env.host.Now()) > 0:
+	case mustSweep:
 		p.startOrDelaySweep(lock)
-	case p.shouldPostponeProbe(lock):
-		s.postponementCount = min(s.postponementCount+1, maxPostponements)
-		s.pausedUntil = p.env.host.Now() + resumptionPostponement
-		p.scheduleResumption(lock)
 	default:
-		s.isSuspended, s.postponementCount, lock.branchedReturnCount, lock.sharedFanOutCount = false, 0, 0, 0
+		s.isSuspended, lock.branchedReturnCount, lock.sharedFanOutCount = false, 0, 0
 		p.probes.fanOut(lock, lock.makeProbe())
 	}
 }
@@ -130,8 +139,15 @@ func (p *suspender) startOrDelaySweep(lock *vertex) {
 	p.scheduleResumption(lock)
 }
 
-// shouldPostponeProbe exceeds maxPostponements only for a plan that has covered lock, and whose victims are still being resolved.
-func (p *suspender) shouldPostponeProbe(lock *vertex) bool {
-	return lock.isWidelyShared() && p.queue.runningWeight+p.queue.waitingWeight > 0 &&
-		(lock.suspension.postponementCount < maxPostponements || slices.ContainsFunc(lock.waits, (*waitState).isPlannedVictim))
+// shouldPostpone keeps a sweep from adding to a congestion, and a probe from visiting holders that are about to leave.
+// It exceeds postponedUntil only for a plan that has covered lock, and whose victims are still being resolved.
+func (p *suspender) shouldPostpone(lock *vertex, mustSweep bool) bool {
+	isRecent := p.env.host.Now() < lock.suspension.postponedUntil
+	switch {
+	case !lock.isWidelyShared():
+		return false
+	case mustSweep:
+		return isRecent && p.queue.isCongested()
+	}
+	return p.queue.isBusy() && (isRecent || slices.ContainsFunc(lock.waits, (*waitState).isPlannedVictim))
 }

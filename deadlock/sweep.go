@@ -233,11 +233,20 @@ func (s *sweep) planOrFinish() {
 		s.refreshLocks()
 	case s.isPlanStale:
 		s.firstPlannedAt = cmp.Or(s.firstPlannedAt, s.env.host.Now())
-		s.plan, s.isPlanning, s.isPlanStale = newPlan(&s.graph), true, false
+		s.plan, s.isPlanning, s.isPlanStale = newPlan(&s.graph, s.getMaxUrgentCount()), true, false
 		s.continuePlan()
 	case !s.isCollecting():
 		s.finish()
 	}
+}
+
+// getMaxUrgentCount is low for a dense graph beside many sweeps or bulk resolutions. The urgent victims of many such plans would
+// delay the remaining sweeps. Those of a second plan would also overtake the victims of the first, whose cycles they are part of.
+func (s *sweep) getMaxUrgentCount() int {
+	if scheduler := s.env.options.Scheduler; s.graph.entryCount >= minDenseEntries && (scheduler.resolutions.isBusy() || scheduler.sweepCount >= maxRunningSweeps) {
+		return maxUrgentVictimsInBurst
+	}
+	return maxUrgentVictims
 }
 
 // needsRefresh lets a partial plan wait for another check only if that is short compared with its resolutions.

@@ -58,7 +58,7 @@ func (t *claimTable) handleSweepEnd(e *sweepEnd) {
 			s.remainingAttempts = 0
 		}
 		if s.isClaimed && s.claim == e.sweep {
-			s.isClaimed, s.pausedUntil = false, t.env.host.Now()+min(e.cooldown, maxCooldown)
+			s.endClaim(e, t.env.host.Now())
 			if s.isSuspended {
 				t.suspender.scheduleResumption(lock)
 			}

@@ -32,14 +32,17 @@ type plan struct {
 	sources     []acyclic.Vertex
 	// victimEdgeCount is the number of locks in graph that the victims hold.
 	victimEdgeCount int
+	// maxUrgentCount is the number of victims beyond which resolutions are bulk.
+	maxUrgentCount int
 }
 
-func newPlan(graph *sweptGraph) *plan {
+func newPlan(graph *sweptGraph, maxUrgentCount int) *plan {
 	return &plan{
-		graph:     graph,
-		heldLocks: newHeldLockIndex(graph),
-		remaining: newBestFirstHeap(graph.waiters),
-		kept:      acyclic.NewGraph[waiterIndex](len(graph.locks)),
+		maxUrgentCount: maxUrgentCount,
+		graph:          graph,
+		heldLocks:      newHeldLockIndex(graph),
+		remaining:      newBestFirstHeap(graph.waiters),
+		kept:           acyclic.NewGraph[waiterIndex](len(graph.locks)),
 	}
 }
 
@@ -58,7 +61,7 @@ func (p *plan) chooseVictims(send func(ShardID, messageBody)) (isDone bool) {
 			grants[waiter.shard] = append(grants[waiter.shard], waiter.wait)
 		} else if waiter.isVictim {
 			p.victimCount++
-			flag := bulkFlag{isBulk: p.victimCount > maxUrgentVictims || p.victimEdgeCount > maxUrgentEdges}
+			flag := bulkFlag{isBulk: p.victimCount > p.maxUrgentCount || p.victimEdgeCount > maxUrgentEdges}
 			p.victimEdgeCount += len(p.sources)
 			send(waiter.shard, &suspectedCycle{bulkFlag: flag, members: cycle, isPlanned: true, isFencedEarly: p.graph.entryCount <= maxEarlyFenceEntries})
 		}

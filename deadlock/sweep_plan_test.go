@@ -33,7 +33,7 @@ func BenchmarkPlan(b *testing.B) {
 				b.StopTimer()
 				graph := makeDenseGraph(waiterCount, 1000)
 				b.StartTimer()
-				memberCount, batchCount, p := 0, 1, newPlan(&graph)
+				memberCount, batchCount, p := 0, 1, newPlan(&graph, maxUrgentVictims)
 				for !p.chooseVictims(func(_ ShardID, body messageBody) {
 					if cycle, isCycle := body.(*suspectedCycle); isCycle {
 						memberCount += len(cycle.members)
