@@ -51,7 +51,7 @@ start_cluster() {
 # run_bench NAME FLAGS... writes the report to NAME.json.
 run_bench() {
 	taskset --cpu-list "$load_cores" "$edgechase" bench --config "$config" "${rows[@]}" --seed "$RANDOM" --duration "${seconds}s" --drain-timeout 10s \
-		--allow-faults --skip-final-read --json "${@:2}" >"$temporary_directory/$1.json" 2>"$temporary_directory/$1.log" || tail -n 2 "$temporary_directory/$1.log" >&2
+		--allow-faults --json "${@:2}" >"$temporary_directory/$1.json" 2>"$temporary_directory/$1.log" || tail -n 2 "$temporary_directory/$1.log" >&2
 }
 
 list_leader_counts() { "$edgechase" status --config "$config" --json 2>/dev/null | jq --compact-output '[.nodes[].leaders]' || true; }
