@@ -17,13 +17,15 @@ const (
 	// A leader whose machine loses maxLeaderStolenShare of its time cannot absorb the backlog of a heal within config.MaxBreakTime.
 	// The gap to maxTargetStolenShare keeps it from moving between equal machines.
 	maxLeaderStolenShare, maxTargetStolenShare = 0.4, 0.3
-	// minStarvedTenure lets the holders of the previous epoch reclaim their locks, which a move would end.
+	// minStarvedTenure bounds the rate of such moves, and lets most holders of a previous epoch reclaim their locks.
 	minStarvedTenure = 1500 * time.Millisecond
+	// From a NetworkDelay of urgentNetworkDelay on, cycles take precedence over a rebuild, and over a table that is not cheap to move.
+	urgentNetworkDelay = 20 * time.Millisecond
 )
 
-// exceedsTargetStolenShare includes the latest sample, because a follower's average may lag behind that of a leader on the same host.
-func (e *environment) exceedsTargetStolenShare() bool {
-	return max(e.starvation.stolenShare, e.context.CPUUsage.StolenShare) >= maxTargetStolenShare
+// isStarvedTarget includes the latest sample, because a follower's average may lag behind that of a leader on the same host.
+func (e *environment) isStarvedTarget() bool {
+	return e.hasSpareNodes() && max(e.starvation.stolenShare, e.context.CPUUsage.StolenShare) >= maxTargetStolenShare
 }
 
 // planForStealTime moves a leader to a spare node with less steal time, however light its load is. Package balancer
@@ -31,6 +33,9 @@ func (e *environment) exceedsTargetStolenShare() bool {
 func (p *handoverPlanner) planForStealTime() handoverPlan {
 	env := p.env
 	if !env.hasSpareNodes() || env.starvation.stolenShare < maxLeaderStolenShare || env.tickCount < p.electionTick+env.countTicks(minStarvedTenure) {
+		return handoverPlan{}
+	}
+	if env.context.NetworkDelay < urgentNetworkDelay && (p.rebuilder.isActive() || !p.applier.machine.IsCheapToMove()) {
 		return handoverPlan{}
 	}
 	target := p.findCaughtUpVoter(p.log.membership.Desired, func(f *follower) bool {

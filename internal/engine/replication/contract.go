@@ -47,6 +47,8 @@ type StateMachine interface {
 	// calls Group.TransferLeadership once its locks are replicated. It may ignore the request.
 	// If isAvoided, it must not wait for the local disk, also in a handover that has already begun.
 	BeginHandover(target model.NodeID, isAvoided bool)
+	// IsCheapToMove is false for a large lock table, and for one that accepts the claims of an earlier epoch, which a move would end.
+	IsCheapToMove() bool
 	// EncodeGenerationStart returns the data of the first entry after a recovery. It must not use the rows.
 	EncodeGenerationStart(order *recoveryplan.Order) []byte
 	// DescribeState returns the state as it would be after the entries unapplied. It changes nothing.

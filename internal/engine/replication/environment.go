@@ -32,7 +32,7 @@ type environment struct {
 	// offeredShard has the only offer of this loop to a lagging replica's leader, until offerExpiryTick.
 	offeredShard    model.ShardID
 	offerExpiryTick int
-	// isOccupied means that this loop led a shard or exceeded maxTargetStolenShare at the last tick, in a cluster that hasSpareNodes.
+	// isOccupied means that this loop led a shard at the last tick, in a cluster that hasSpareNodes.
 	isOccupied bool
 	// maxMemoryLogBytes is the limit of each replica, as of the last tick.
 	maxMemoryLogBytes int

@@ -31,7 +31,7 @@ type follower struct {
 	isLinkBlocked        bool          // since that answer; see Host.HandleStalledLink
 	suspension           contactSuspension
 	acceptsLeadership    bool
-	isOccupied           bool // see environment.isOccupied
+	isOccupied           bool // environment.isOccupied, or isStarvedTarget
 	damage               storage.Damage
 	eligibleTicks        int // consecutive ticks for which it was responsive and accepted leadership
 	healthyTicks         int // consecutive ticks for which it was eligible and its node was healthy

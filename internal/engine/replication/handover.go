@@ -19,6 +19,7 @@ type handoverPlanner struct {
 	followers       *followerSet
 	transfer        *leaderTransfer
 	reconfiguration *reconfiguration
+	rebuilder       *rebuilder
 
 	nextAttemptTick int
 	electionTick    int

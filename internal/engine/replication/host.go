@@ -227,8 +227,7 @@ func (h *Host) runTick() {
 	h.env.syncs.runTick(h.options.IsDiskStalled != nil && h.options.IsDiskStalled())
 	h.env.maxMemoryLogBytes, h.env.syncs.retentionDebt = h.computeMaxMemoryLogBytes(), h.computeRetentionDebt()
 	h.Flush()
-	isLeader := slices.ContainsFunc(h.replicas.open, func(r *replica) bool { return r.driver.leadership != nil })
-	h.env.isOccupied = h.env.hasSpareNodes() && (isLeader || h.env.exceedsTargetStolenShare())
+	h.env.isOccupied = h.env.hasSpareNodes() && slices.ContainsFunc(h.replicas.open, func(r *replica) bool { return r.driver.leadership != nil })
 	h.runRebuilds()
 	for _, r := range slices.Clone(h.replicas.open) {
 		r.runTick()

@@ -53,7 +53,7 @@ func newLeadership(driver *raftDriver) *leadership {
 	}
 	l.handovers = handoverPlanner{
 		env: env, log: log, applier: applier, followers: &l.followers, transfer: &l.transfer, reconfiguration: &l.reconfiguration,
-		electionTick: env.tickCount,
+		rebuilder: &l.rebuilder, electionTick: env.tickCount,
 	}
 	l.rebuilder = rebuilder{
 		env: env, log: log, followers: &l.followers, reconfiguration: &l.reconfiguration, displacements: &peers.displacements, holds: &l.holds,

@@ -147,6 +147,8 @@ func (m *testMachine) StopLeading() {
 	m.leadership = nil
 }
 
+func (*testMachine) IsCheapToMove() bool { return true }
+
 func (m *testMachine) BeginHandover(target model.NodeID, _ bool) {
 	if m.node.ignoresHandovers {
 		return

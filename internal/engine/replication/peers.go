@@ -167,7 +167,7 @@ func (p *peerSet) sendHeartbeat(message *raftpb.Message, log *replicaLog) {
 
 func (p *peerSet) sendHeartbeatResponse(message *raftpb.Message, acceptsLeadership bool, damage storage.Damage, progress copyProgress) {
 	p.env.outbound.Heartbeat = heartbeatFields{
-		AcceptsLeadership: acceptsLeadership, IsOccupied: p.env.isOccupied, Damage: damage, Copy: progress, Health: p.env.health, TokenIssuer: p.findTokenIssuer(),
+		AcceptsLeadership: acceptsLeadership, IsOccupied: p.env.isOccupied || p.env.isStarvedTarget(), Damage: damage, Copy: progress, Health: p.env.health, TokenIssuer: p.findTokenIssuer(),
 		TimeoutExtension: p.env.getTimeoutExtension(),
 	}
 	p.sendRaftMessage(message)

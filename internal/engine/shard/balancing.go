@@ -8,7 +8,12 @@ const maxCheapLockCount = 20_000
 // IsCheapToMove implements balancer.Tables.
 func (s *Set) IsCheapToMove(shard model.ShardID) bool {
 	r := s.replicas[shard]
-	return r != nil && r.hasLeasedTable() && !r.table.claims.period.isActive() && r.table.locks.GetLockCount() <= maxCheapLockCount
+	return r != nil && r.IsCheapToMove()
+}
+
+// IsCheapToMove implements replication.StateMachine.
+func (r *replica) IsCheapToMove() bool {
+	return r.hasLeasedTable() && !r.table.claims.period.isActive() && r.table.locks.GetLockCount() <= maxCheapLockCount
 }
 
 // IsResolving implements balancer.Tables.

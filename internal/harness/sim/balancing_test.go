@@ -152,7 +152,8 @@ func TestLoadedLeaderWaitsForTheEndOfItsReclaimPeriod(t *testing.T) {
 	successor := traffic.locks.tables[0].leader.node
 	successor.otherThreadLoad, successor.stolenPercent = 1.2, 65
 	traffic.runFor(4 * time.Second)
-	require.Zero(t, traffic.countBalancingMoves())
+	require.Zero(t, traffic.sumReplicationStats().HandoversStarted)
 	traffic.runFor(2 * time.Second)
-	require.EqualValues(t, 1, traffic.countBalancingMoves())
+	require.EqualValues(t, 1, traffic.sumReplicationStats().HandoversStarted)
+	require.NotSame(t, successor, traffic.locks.tables[0].leader.node)
 }
