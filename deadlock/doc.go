@@ -99,8 +99,8 @@
 //     250 ms, which grows with the sweep's cost, each suspended lock launches the probe that it owes. That stops after
 //     one edge unless the graph has changed. A lock that has withheld another probe since its report, or has no budget
 //     yet, sweeps again instead. So does one with over 8 holders and a new waiter that holds locks. While its event
-//     loop has bulk resolutions, such a lock postpones its probe by 24 cooldowns, or for as long as one of its own
-//     waits is a planned victim. While those are congested, its next sweep waits for the same 24 cooldowns.
+//     loop has bulk resolutions, such a lock postpones its probe by 24 cooldowns and at most a second, or for as
+//     long as one of its own waits is a planned victim. While they are congested, those cooldowns also delay its sweep.
 //
 // Suppose that W holds row m and waits on row r, which R1, R2 and R3 share while they wait on m. From oldest to
 // youngest they are R1, W, R2 and R3. Breaking one cycle at a time could abort R3, R2 and then W. The plan keeps R1,

@@ -20,6 +20,7 @@ const (
 	// During bulk resolutions, a widely shared lock lets postponementFactor cooldowns pass after a sweep. That follows the size of its
 	// own graph, and not the backlog of all graphs, which its cycles cannot wait for (P3). It checks again after each postponementInterval.
 	postponementFactor   = 24
+	maxPostponement      = time.Second
 	postponementInterval = 50 * time.Millisecond
 	// maxOpenSweeps bounds suspension.openSweeps, since the end of a sweep can be lost.
 	maxOpenSweeps = 32
@@ -62,7 +63,7 @@ func (s *suspension) wasClaimedBy(id sweepID) bool {
 
 func (s *suspension) endClaim(end *sweepEnd, now time.Duration) {
 	cooldown := min(end.cooldown, maxCooldown)
-	postponement := postponementFactor * cooldown
+	postponement := min(postponementFactor*cooldown, maxPostponement)
 	if !end.isComplete { // The cycles of the lock may have no plan.
 		postponement = min(postponement, maxCooldown)
 	}
