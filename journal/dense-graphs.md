@@ -103,6 +103,35 @@ six runs took 1.4, 1.5, 1.7, 1.9, 2.1 and 3.3 s before, and 1.5 to 1.8 s after. 
 Three more changes showed no gain in that noise, or in the simulator, and were dropped: a second sweep during congested resolutions, 450 instead of 250 ms for new waits to join a sweep, and 2 instead of 32 urgent victims per plan.
 What remains is the resolution: 7,000 victims cost about 200,000 messages and 0.7 s of all loops, and the waits that missed the first sweep are planned only after it.
 
+### The late waits
+
+A trace of every sweep and resolution showed where the last second went, on 6 cores. About 90% of the victims were aborted within 1.2 s, with all cores busy. The other cycles had missed their graph's first plan.
+Their locks then waited until the event loop had resolved **all** graphs, and up to 800 ms more. One graph had its plan after 0.3 s, and its second sweep after 2.2 s.
+
+| Change | Reason |
+|---|---|
+| A lock waits for 24 cooldowns of its last sweep, and at most a second | That is about 150 ms for these graphs. The backlog of others no longer counts. |
+| A new wait on a claimed lock requires another sweep | Only a suspended lock did so. Any other owed only a probe, which was postponed longest. |
+| A plan has 2 urgent victims instead of 32, if its graph is dense and its loop has a burst | A quarter of all victims were urgent, and competed with the sweeps. |
+
+| Longest cycle, s | Before | After |
+|---|---|---|
+| One cluster on 8 cores of a busy host, alternated; 23,000-26,000 other commits a second | 1.38, 1.17, 1.05 | 1.25, 0.98, 1.13 |
+| The median cycle of those runs | 0.61, 0.41, 0.51 | 0.43, 0.27, 0.38 |
+| Four clusters on 8 cores each, at once; 13,000-19,000 a second | 1.59, 1.74, 1.87, **2.03** | 1.30, 1.37, 1.46, 1.51 |
+| The same in another sandbox, where a sweep is postponed only during congestion (kept) | | 1.25, 1.31, 1.33, 1.38, 1.40, 1.47, 1.51, **1.94** |
+| The first two runs of a fresh sandbox, whose cores waited for their host | **5.5, 2.8** | **3.1,** 1.9 |
+
+The three changes were not separated on real processes. In a simulation with a fifth of the CPU speed, the first two took the longest cycle from 3.1 to 2.8 s, and the third to 2.2 s.
+The run of 1.94 s was not traced. The aim of 1.2 s is met only by two runs; what remains is CPU time, with a flat profile, for 34 messages and five fences per victim.
+
+| Dropped | Result with four clusters |
+|---|---|
+| A sweep repeats its requests in rounds, once no other is in flight | 1.33-1.39 s: within the noise |
+| That, and a cooldown of twice the sweep's duration | 1.26-1.50 s |
+| Postponing a sweep during any bulk resolution | The third row above, but one graph on an idle cluster took 58-74 ms in three runs of four, instead of 33-45 |
+| Releases after the probes | Only simulated. A cycle lasts until its victim's release, so that shortens nothing. |
+
 ## Known limits
 
 - Up to two cycles of a hub with at most 128 readers are broken by ordinary probes before its sweep starts, so it can cost three victims where one suffices.

@@ -103,3 +103,8 @@ A sync's duration gives no mark: fewer transactions would not shorten it. Debt w
 On a saturated disk, a longer piece collects more log bytes, which lengthen the next. Pieces reached 2 MB on a simulated disk of 4.7 MB/s. After another replica's crash, an election, the opening
 and a fence each waited for one, and a cycle took 2.06 s, in about one seed of 24. A piece now takes at most 160 ms at the speed of the last, and 48 seeds pass.
 A first bound of 200 ms estimated that speed from the permitted size instead of the written one, and changed nothing.
+
+## A disk that is saturated from the start
+
+A piece's delay counts from the fastest log sync. If every sync had waited behind a piece, that wait counted as the disk's latency, and the disk never became the bottleneck.
+The first sync now excludes all pieces. This affects only the shares of background work, and not the avoidance of a slow disk, which has its own probe.

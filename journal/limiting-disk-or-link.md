@@ -28,6 +28,18 @@ Once the node is avoided, its lag grows, and that keeps it avoided until it has 
 Moving replicas was tried earlier. A leader replaced the follower on a node that had lagged four times as much as any other. In the simulator, with one disk at 40% and 400 txn/s offered,
 the rate stayed at 270-340, and the longest cycle rose from 0.1 to 1.1 s. The copies probably starve beside the backlog. It was removed.
 
+## Results
+
+`scripts/measure-balancing.sh` with five nodes and the final read, in two clusters at a time on an otherwise idle machine of 32 cores. Each run follows an even one on the same cores, of 32,800-35,100/s without a move.
+
+| | Share of the even rate; 80% is required | Until the rate had recovered |
+|---|---|---|
+| Disk | 83, 88 and 84% | No second under half of it |
+| Link | 80, 84 and **79%** | 7, 5-7 and 6 s |
+
+The slow node led no shard at the end of any run, so these shares are what the other four carry, with the retained log for the fifth. That leaves no margin over four fifths.
+More would need a node that keeps some leaders while it lags. Earlier runs had 105, 77 and 91% for the disk, and 83, 80 and 88% for the link; a share over 100% shows the noise of their even runs.
+
 ## The price
 
 The lag of an avoided node has no bound. In the simulator, a second node crashed after one had been left behind for 8 s. The longest cycle took **8.8 s, which violates P3,** and a lock holder ended as `UNAVAILABLE`.

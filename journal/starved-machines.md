@@ -21,7 +21,7 @@ A node announces 1 s while its steal time is over 25% or it is slow for its CPU 
 The price is a failover of 1.7 s instead of 0.7 s if such a machine loses power. The crash of a process is as fast as before.
 
 **Wrong guess: a successor would wait for any lease extension anyway.** That wait overlaps its election and first commit, whereas a longer timeout precedes them.
-Under even overload, long pins alone extended a lease by 1 s. After that leader's crash, its shard opened in 2.07 s instead of 1.38 s (`TestEvenOverloadLeavesNoMemberBehind`, P3).
+Under even overload, long pins alone extended a lease by 1 s. After that leader's crash, its shard opened in 2.07 s instead of 1.38 s (`TestEvenOverloadLeavesNoMemberBehind`, P3). With that corrected, 40 seeds of the test had no P3.
 
 A stall that comes before any steal time still causes a failover. With stalls of up to 1.2 s, which can begin at once, 4 of 5 simulated runs had one.
 
@@ -86,4 +86,33 @@ It took 20 minutes, and was not repeated with the changes below. An earlier run 
 | Also: a starved node gets a health score during a surge | 3 | 1.84 |
 
 Before the third row, a transfer through a queue of 400 ms expired, and the leader reopened its table. The third row ran on a later commit than the others.
-Still open: a leader that was elected during the partition stays for its reclaim period. Simulated clients also leave their backlog on a former leader, which the Go client does not.
+Simulated clients leave their backlog on a former leader, which the Go client does not.
+
+## Moving before the queue
+
+Two traces of that test showed the remaining cause. A partition halves the load, so the starved leader has no queue, and the balancer no reason to move it. After the heal, its reports,
+its offer and the acceptance all wait in a packet queue of hundreds of milliseconds, and the rate surges. The table left 2.3 and 2.5 s after the heal. Every variant above only made that exchange cheaper.
+
+One of those seeds also had a P9. A stall of 315 ms and that queue kept the leader's coordinator silent for over `timers.coordinator`, so another shard expired one of its transactions.
+That transaction later staged its commit, and lost it. A reader that had begun after the heal lost its read. The P9 on 1,000 nodes was not traced, and that run was not repeated.
+
+With more nodes than shards, a leader now hands over at 40% steal time, whatever its load. Heartbeat responses already say whether a follower leads a shard, so that needs no exchange.
+A follower with 30% counts as occupied too. A reclaim period, a rebuild or a large table defers the move only until the leader's packets queue.
+
+| Longest cycle after the heal | Seeds | Before | After |
+|---|---|---|---|
+| The steal time begins 1 s before the heal | 12 | 1.2-2.4 s; P3 in two seeds, P9 in one | No violation |
+| It begins at the heal | 12 | Not run | No violation; at most 1.3 s in both rows |
+| All three replicas are starved | 1 | Not run | **3.8 s** |
+| The very slow machines above, in any phase | 18 | P3 in 5 to 7 | **P3 in 2** |
+
+The last two rows predate the deferral for a reclaim period. So do six seeds on 60 nodes of the measured speed, with 20 shards and changing steal time. They had no violation before or after,
+and the longest cycle of the whole run fell in five of them, from 0.7-4.1 s to 0.4-0.6 s.
+
+| Variant that failed | Result |
+|---|---|
+| A target must have no timeout extension | That lasts for 5 s after 25%, and excludes too many followers. The very slow machines had P3 in 4 seeds. |
+| A target's moving average must be under 30% | When both lose time together, the leader's average reaches 40% first, and it moves twice. |
+| A starved follower also campaigns last | With two such followers, a failover took 66 ms longer. |
+
+Not built: a longer `timers.coordinator` for a starved coordinator. A shard often has had no answer from it yet, so each coordinator would have to announce that to every shard.
