@@ -14,6 +14,7 @@
 # Environment:
 #   EDGECHASE  the binary (default ./edgechase)
 #   AUDIT      the binary of tools/audit (default ./audit)
+#   SCALE      the factor of its load (default 1)
 set -euo pipefail
 # shellcheck source=scripts/local-cluster.sh
 source "$(dirname "$0")/local-cluster.sh"
@@ -89,7 +90,7 @@ fi
 for node in {1..5}; do start_node "$node"; done
 run_cluster_command wait
 
-"$audit" record --config "$config" --duration "${seconds}s" --max-hold 8s --completion-timeout 1m "$directory/run.jsonl" &
+"$audit" record --config "$config" --duration "${seconds}s" --max-hold 8s --completion-timeout 1m --scale "${SCALE:-1}" "$directory/run.jsonl" &
 audit_pid=$!
 while kill -0 "$audit_pid" 2>/dev/null; do
 	sleep 1

@@ -8,6 +8,7 @@
 # Environment:
 #   EDGECHASE       the binary (default ./edgechase)
 #   AUDIT           the binary of tools/audit (default ./audit)
+#   SCALE           the factor of its load (default 1)
 #   FINISH_SECONDS  how long the cluster and its faults continue for the final reads (default 40)
 set -euo pipefail
 
@@ -25,7 +26,7 @@ until [[ -e $cluster_directory/load.history ]]; do
 	sleep 0.1
 done
 
-"$audit" record --config "$cluster_directory/cluster.yaml" --duration "${seconds}s" --max-hold 8s --completion-timeout 1m "$directory/run.jsonl"
+"$audit" record --config "$cluster_directory/cluster.yaml" --duration "${seconds}s" --max-hold 8s --completion-timeout 1m --scale "${SCALE:-1}" "$directory/run.jsonl"
 exit_status=0
 wait "$chaos_pid" || exit_status=1
 "$audit" check --faults "$cluster_directory/faults.jsonl" "$directory/run.jsonl" >"$directory/audit.json" || exit_status=1

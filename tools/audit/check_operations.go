@@ -104,9 +104,7 @@ func (c *checker) checkGroupCycle(g *group, victim *operation) {
 }
 
 func (o *operation) mayWaitFor(edge client.CycleMember) bool {
-	return o.API != snapshotAPI && slices.ContainsFunc(o.Actions, func(a action) bool {
-		return a.Key == edge.Key || edge.IsPrefix && strings.HasPrefix(a.Key, edge.Key) ||
-			// A scan takes the prefix locks that cover its rows, if it locks those.
-			a.Kind == skipLockedAction && strings.HasPrefix(edge.Key, a.Key)
+	return o.API != snapshotAPI && slices.ContainsFunc(slices.Concat(o.AbortedActions, o.Actions), func(a action) bool {
+		return a.Key == edge.Key || edge.IsPrefix && strings.HasPrefix(a.Key, edge.Key)
 	})
 }

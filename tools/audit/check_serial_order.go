@@ -11,7 +11,7 @@ const maxSearchStateCount = 5_000_000
 
 // orderSearch looks for a serial order of operations that keeps real time, and in which the model gives each its results.
 type orderSearch struct {
-	// operations are sorted by start time.
+	// operations are sorted by their earliest effect.
 	operations []*operation
 	isOrdered  []bool
 	// visited has the hash of each pair of ordered operations and table. A collision can only cause a false violation.
@@ -33,7 +33,7 @@ func (c *checker) checkSerialOrder(g *group) {
 			}
 		}
 	}
-	slices.SortFunc(s.operations, func(a, b *operation) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortFunc(s.operations, func(a, b *operation) int { return cmp.Compare(a.getEarliestEffect(), b.getEarliestEffect()) })
 	s.isOrdered = make([]bool, len(s.operations))
 	if s.extendOrder(table{}, 0, 0) {
 		return
@@ -79,11 +79,11 @@ func (s *orderSearch) extendOrder(rows table, depth int, orderedHash uint64) boo
 	return false
 }
 
-// findCandidates returns the remaining operations that began before any remaining one was acknowledged, the earliest acknowledgment first.
+// findCandidates returns the remaining operations that can take effect before all others were acknowledged, the earliest acknowledgment first.
 func (s *orderSearch) findCandidates() (indexes []int) {
 	firstAcknowledgment := infiniteTime
 	for index, o := range s.operations {
-		if o.Start > firstAcknowledgment {
+		if o.getEarliestEffect() > firstAcknowledgment {
 			break
 		}
 		if !s.isOrdered[index] {

@@ -73,11 +73,14 @@ func (r *recorder) runGroup(ctx context.Context, w groupWorkload) groupRun {
 	name := strconv.FormatInt(r.groupCount.Add(1), 10)
 	planner := newGroupPlanner(r.runID, name)
 	record := &scenario{Kind: w.kind, Group: &group{Name: name, CounterLimit: planner.counterLimit}}
+	if w.hasLargeRows {
+		r.addOperation(record.Group, r.runOperation(ctx, planner.planLargeRows))
+	}
 	var workers, copier sync.WaitGroup
 	for range 2 + rand.N(8) {
 		workers.Go(func() {
 			for range 30 {
-				time.Sleep(rand.N(20 * time.Millisecond))
+				time.Sleep(rand.N(w.maxPause))
 				buildPlan := chooseOne(w.planBuilders...)
 				r.addOperation(record.Group, r.runOperation(ctx, func(label string) operationPlan { return buildPlan(planner, label) }))
 			}

@@ -142,6 +142,10 @@ func TestCheckerRejectsBadGroups(t *testing.T) {
 			f.addOperation(committed, 41, newScan(scanAction, groupPrefix+"booking/"), action{Kind: putAction, Key: otherKey, Value: "extra"})
 			f.addOperation(committed, 70, action{Kind: deleteAction, Key: otherKey})
 		}},
+		{"write under a held scan", noSerialOrder, func(f *groupFixture) {
+			f.addOperation(committed, 31, newScan(scanAction, groupPrefix+"booking/"))
+			f.extraOperations[0].CommitStart, f.extraOperations[0].Acknowledgment, f.dequeue.Start = 51, 52, 53
+		}},
 		{"scan in the wrong direction", noSerialOrder, func(f *groupFixture) { f.finalRead.Actions[0].Range.Descending = true }},
 		{"scan beyond its limit", noSerialOrder, func(f *groupFixture) { f.finalRead.Actions[0].Range.Limit = 1 }},
 		{"scan beyond its end", noSerialOrder, func(f *groupFixture) { f.finalRead.Actions[0].Range.End = feeKey }},

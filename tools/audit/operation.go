@@ -42,6 +42,8 @@ type group struct {
 const (
 	groupInfix   = "/group/"
 	counterInfix = "/counter/"
+	// largeRowInfix sorts between the bookings and the counters.
+	largeRowInfix = "/bulk/"
 )
 
 func getGroupName(key string) string {
@@ -86,8 +88,12 @@ type operation struct {
 	Label, API string
 	TxnID      string `json:",omitempty"`
 	Actions    []action
-	// The operation takes effect between Start and Acknowledgment. A snapshot's reads last until End.
+	// AbortedActions are those of the attempts that RunTransaction has retried.
+	AbortedActions []action `json:",omitempty"`
+	// Acknowledgment is when the outcome was known, or the snapshot open. A snapshot's reads last until End.
 	Start, Acknowledgment, End timestamp
+	// CommitStart is taken before a session's commit call.
+	CommitStart timestamp `json:",omitempty"`
 	// CancelDelay, if positive, is the timeout of the commit call.
 	CancelDelay time.Duration `json:",omitempty"`
 	Outcome     string
@@ -100,6 +106,10 @@ type operation struct {
 }
 
 func (o *operation) isCommitted() bool { return o.Outcome == committed || o.LookupOutcome == committed }
+
+// getEarliestEffect returns when the operation can first take effect. A transaction keeps its locks until its commit,
+// so its reads must still be current then (P6).
+func (o *operation) getEarliestEffect() timestamp { return max(o.Start, o.CommitStart) }
 
 func (o *operation) hasWrites() bool {
 	return o.isCommitted() && slices.ContainsFunc(o.Actions, func(a action) bool { return a.isWrite() })

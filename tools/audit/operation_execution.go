@@ -32,19 +32,26 @@ func chooseHoldTime() time.Duration {
 	return rand.N(2 * time.Millisecond)
 }
 
+// runTransaction makes one attempt or, half of the times, lets RunTransaction retry.
 func (r *recorder) runTransaction(ctx context.Context, o *operation, plan operationPlan) {
-	store := chooseOne(r.stores[:]...)
-	txn := store.Begin(client.TxnOptions{Label: o.Label, AcceptProvisional: rand.N(2) == 0})
-	defer txn.Rollback(ctx)
-	err := o.runCalls(ctx, txn, plan.calls)
-	if err == nil {
-		var steps []action
-		if plan.buildSteps != nil {
-			steps = plan.buildSteps(o.Actions)
+	store, options := chooseOne(r.stores[:]...), client.TxnOptions{Label: o.Label, AcceptProvisional: rand.N(2) == 0}
+	var txn *client.Txn
+	var err error
+	if rand.N(2) == 0 {
+		err = store.RunTransaction(ctx, options, func(attempt *client.Txn) error {
+			txn, o.AbortedActions, o.Actions = attempt, append(o.AbortedActions, o.Actions...), nil
+			return o.runPlan(ctx, txn, plan)
+		})
+	} else {
+		txn = store.Begin(options)
+		defer txn.Rollback(ctx)
+		if err = o.runPlan(ctx, txn, plan); err == nil && txn.Err() == nil {
+			err = txn.Commit(ctx)
 		}
-		err = o.commitSteps(ctx, txn, steps)
 	}
-	o.TxnID = txn.ID()
+	if txn != nil {
+		o.TxnID = txn.ID()
+	}
 	o.setOutcome(err)
 	o.Deadlock, _ = errors.AsType[*client.DeadlockError](err)
 	if errors.Is(err, client.ErrRowsLost) {
@@ -117,14 +124,21 @@ func (a *action) addRow(scanned client.KeyValue) {
 	a.Rows = append(a.Rows, row{scanned.Key, decodeValue(scanned.Key, client.Row{Value: scanned.Value, Exists: true})})
 }
 
-// commitSteps sends steps in a pipelined call or, half of the times that this is possible, as separate calls before a Commit.
-func (o *operation) commitSteps(ctx context.Context, txn *client.Txn, steps []action) error {
-	if len(steps) == 0 || rand.N(2) == 0 && !slices.ContainsFunc(steps, func(a action) bool { return a.Kind != putAction && a.Kind != deleteAction }) {
-		if err := o.runCalls(ctx, txn, steps); err != nil {
-			return err
-		}
-		return txn.Commit(ctx)
+// runPlan commits with the steps of plan or, half of the times that this is possible, runs them as calls and leaves txn open.
+func (o *operation) runPlan(ctx context.Context, txn *client.Txn, plan operationPlan) error {
+	if err := o.runCalls(ctx, txn, plan.calls); err != nil {
+		return err
 	}
+	var steps []action
+	if plan.buildSteps != nil {
+		steps = plan.buildSteps(o.Actions)
+	}
+	if len(steps) == 0 || rand.N(2) == 0 && !slices.ContainsFunc(steps, func(a action) bool { return a.Kind != putAction && a.Kind != deleteAction }) {
+		err := o.runCalls(ctx, txn, steps)
+		o.CommitStart = readClock()
+		return err
+	}
+	o.CommitStart = readClock()
 	if rand.N(20) == 0 {
 		o.CancelDelay = time.Microsecond + rand.N(200*time.Microsecond<<rand.N(6))
 		var cancel context.CancelFunc

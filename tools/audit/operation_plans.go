@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"time"
 )
 
 // operationPlan describes one operation.
@@ -24,6 +25,10 @@ type groupWorkload struct {
 	workerCount int
 	// hasCopy adds a consumer that copies a snapshot of the group, and continues from its cursor.
 	hasCopy bool
+	// hasLargeRows begins each group with rows that split a scan of its first prefix into pages.
+	hasLargeRows bool
+	// maxPause precedes each operation.
+	maxPause time.Duration
 	// planBuilders are drawn with equal probability.
 	planBuilders []planBuilder
 }
@@ -38,18 +43,22 @@ var (
 	fullRead = (*groupPlanner).planReport
 
 	counterPlans = append(slices.Repeat([]planBuilder{transfer}, 10), (*groupPlanner).planCounterUpdate, fullRead)
-	bookingPlans = []planBuilder{booking, booking, booking, (*groupPlanner).planBlindBooking, transfer, fullRead}
+	bookingPlans = []planBuilder{booking, booking, booking, (*groupPlanner).planBlindBooking, transfer, (*groupPlanner).planCounterUpdate, fullRead}
 	queuePlans   = []planBuilder{enqueue, enqueue, enqueue, dequeue, dequeue, dequeue, dequeue, fullRead}
 
 	groupWorkloads = []groupWorkload{
-		{"counters", 3, false, counterPlans},
-		{"bookings", 2, false, bookingPlans},
-		{"queue", 1, false, queuePlans},
-		{"copy", 3, true, slices.Concat(counterPlans, bookingPlans, queuePlans)},
+		{kind: "counters", workerCount: 3, maxPause: shortPause, planBuilders: counterPlans},
+		{kind: "bookings", workerCount: 2, maxPause: shortPause, planBuilders: bookingPlans},
+		{kind: "queue", workerCount: 1, maxPause: shortPause, planBuilders: queuePlans},
+		{kind: "pages", workerCount: 1, hasLargeRows: true, maxPause: 10 * shortPause, planBuilders: []planBuilder{booking, transfer, fullRead}},
+		{kind: "copy", workerCount: 3, hasCopy: true, maxPause: shortPause, planBuilders: slices.Concat(counterPlans, bookingPlans, queuePlans)},
 	}
 )
 
-const bookingSlotCount = 12
+const (
+	bookingSlotCount = 12
+	shortPause       = 20 * time.Millisecond
+)
 
 // groupPlanner builds random operations on the rows of one group.
 type groupPlanner struct {
@@ -111,7 +120,7 @@ func (g *groupPlanner) planTransfer(string) operationPlan {
 // planCounterUpdate halves a counter between increments, and deletes it instead of writing 0.
 func (g *groupPlanner) planCounterUpdate(string) operationPlan {
 	key := g.chooseCounter()
-	return operationPlan{calls: []action{{Kind: readAction, Key: key, IsExclusive: rand.N(4) > 0}}, buildSteps: func(calls []action) []action {
+	return operationPlan{calls: []action{{Kind: readAction, Key: key, IsExclusive: rand.N(2) == 0}}, buildSteps: func(calls []action) []action {
 		if value, _ := strconv.Atoi(calls[0].Result); value >= 2 {
 			return []action{{Kind: putAction, Key: key, Value: strconv.Itoa(value / 2)}}
 		}
@@ -146,6 +155,14 @@ func (g *groupPlanner) planBooking(label string) operationPlan {
 func (g *groupPlanner) planBlindBooking(label string) operationPlan {
 	key := formatBookingKey(g.choosePrefix(), 1+rand.N(bookingSlotCount))
 	return planSteps(action{Kind: expectAbsentAction, Key: key}, action{Kind: putAction, Key: key, Value: label}, g.chooseArithmetic(1))
+}
+
+func (g *groupPlanner) planLargeRows(label string) operationPlan {
+	var steps []action
+	for index := range 5 {
+		steps = append(steps, action{Kind: putAction, Key: g.prefixes[0] + largeRowInfix[1:] + strconv.Itoa(index), Value: label})
+	}
+	return planSteps(steps...)
 }
 
 func (g *groupPlanner) planEnqueue(label string) operationPlan {

@@ -29,13 +29,18 @@ func (v version) getMirrorVersion() version {
 	return v
 }
 
-// encodeVersion appends padding of up to 512 bytes, or for one value in 32 up to 32 KiB, that depends on key and v, which
-// exposes a truncated value or the value of another key.
+// largeRowBytes is the padding of a key with largeRowInfix. Five such rows exceed a page of a scan.
+const largeRowBytes = 256 << 10
+
+// encodeVersion appends padding that depends on key and v, which exposes a truncated value or the value of another key.
+// That has up to 512 bytes, or for one value in 32 up to 32 KiB.
 func encodeVersion(key string, v version) []byte {
 	header := fmt.Sprintf("%d %s ", v.Sequence, v.Writer)
 	checksum := crc32.ChecksumIEEE([]byte(key + header))
 	repeatCount := int(1 + checksum%64)
-	if checksum>>27 == 0 {
+	if strings.Contains(key, largeRowInfix) {
+		repeatCount = largeRowBytes / 8
+	} else if checksum>>27 == 0 {
 		repeatCount *= 64
 	}
 	return []byte(header + strings.Repeat(fmt.Sprintf("%08x", checksum), repeatCount))
