@@ -22,9 +22,9 @@
 //     rows, or it upgrades a row with over 32 readers.
 //   - cpu. A transaction is marked when: input has been queuing at its coordinator's or its shard's event loop, or its
 //     latency is inflated (see below). The class that causes the most work gets the most marks.
-//   - disk, link. A transaction is marked when: its commit or reply joins a long queue for credit, its read or its
-//     shard's event log waits for the disk, or its lock request takes a link that has a queue. The class that offers
-//     the most bytes gets the most marks.
+//   - disk, link. A transaction is marked when: its commit or reply joins a long queue for credit, its scan or its
+//     shard's event log waits for the disk, its cache miss does so among many others, or its lock request takes a link
+//     that has a queue. The class that offers the most bytes gets the most marks.
 //
 // A queue for a CPU, a link or credit marks only once it has failed to drain for 50 ms, and more heavily the longer it
 // lasts. The marks of one round trip remove at most a quarter of a window. Two rounds after the last mark from a CPU, a

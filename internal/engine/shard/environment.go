@@ -30,7 +30,7 @@ type environment struct {
 	missCount int
 }
 
-// buffers are reused by all shards of an event loop. Nothing in them outlives one call.
+// buffers are reused by all shards of an event loop. Only pendingReadCount outlives one call.
 type buffers struct {
 	evidence                     evidenceEncoder
 	codec                        codec.Codec
@@ -52,6 +52,8 @@ type buffers struct {
 
 	lockPool   locktable.Pool[txnState]
 	prefetcher prefetcher
+	// pendingReadCount counts the reads of single granted rows that wait for the disk.
+	pendingReadCount int
 }
 
 func (b *buffers) convertWrites(writes []wire.RowWrite) []stored.Write {

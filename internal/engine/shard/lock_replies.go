@@ -13,6 +13,10 @@ import (
 	"github.com/edgechase/edgechase/internal/storage"
 )
 
+// Misses cause no mark while an event loop has at most its share of unmarkedNodeReadCount in flight, or minUnmarkedReadCount.
+// Their delay is then the latency of the disk or of a busy CPU, which no smaller window lowers. 32 reads take 11 ms at 3,000 a second.
+const unmarkedNodeReadCount, minUnmarkedReadCount = 32, 8
+
 // lockReplier answers lock requests, and reads the granted rows.
 type lockReplier struct {
 	env     *environment
@@ -156,7 +160,7 @@ func (r *lockReplier) startRead(read *grantRead) {
 	read.values = make([]model.Value, len(read.keys))
 	read.remainingCount = len(read.keys)
 	read.byteCount = 0
-	context, startTime := r.env.context, r.env.context.Now()
+	context, startTime, mayMark := r.env.context, r.env.context.Now(), false
 	for index, key := range read.keys {
 		r.readRow(read.txn, index, key, func(value model.Value, err error) {
 			read.hasFailed = read.hasFailed || err != nil
@@ -168,13 +172,15 @@ func (r *lockReplier) startRead(read *grantRead) {
 			}
 			read.remainingCount--
 			if read.remainingCount == 0 && r.isReadPending(read) {
-				// Cache misses take no credit, so only this mark keeps their queue short.
-				r.env.sendMark(read.txn, wire.Mark{Cause: wire.CauseDisk, Node: context.Node, Weight: wire.WeighDelay(context.Now() - startTime)})
+				if mayMark { // Cache misses take no credit, so only this mark keeps their queue short.
+					r.env.sendMark(read.txn, wire.Mark{Cause: wire.CauseDisk, Node: context.Node, Weight: wire.WeighDelay(context.Now() - startTime)})
+				}
 				r.finishRead(read)
 			}
 		})
 	}
 	r.env.missCount += read.remainingCount
+	mayMark = read.txn.State.request.reads.scan != nil || r.env.buffers.pendingReadCount > max(unmarkedNodeReadCount/context.LoopCount, minUnmarkedReadCount)
 }
 
 func (r *lockReplier) readUnapplied(reader *transaction, key string) (value model.Value, exists bool) {
@@ -205,7 +211,11 @@ func (r *lockReplier) readRow(reader *transaction, keyIndex int, key string, don
 	} else if value, isKnown := r.readFromTable(reader, keyIndex, key); isKnown {
 		done(value, nil)
 	} else {
-		r.rows.Read(key, done)
+		r.env.buffers.pendingReadCount++
+		r.rows.Read(key, func(value model.Value, err error) {
+			r.env.buffers.pendingReadCount--
+			done(value, err)
+		})
 	}
 }
 
