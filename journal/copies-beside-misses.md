@@ -61,7 +61,44 @@ It does nothing for rows that are only read, or that have under 128 bytes.
   A move could also require that the target then has fewer misses than the source had. Not built.
 - A copy reads through the page cache, which the emulated disk lacks. It may evict useful pages, and cached pages split its reads. Direct reads would avoid both, and slow the backup of a small store.
 - Checkpoints, sweeps and compactions take 300-400 of each disk's reads, most of them small.
-- A backup has one page of 1 MiB in flight. At a load average of 90, its round trip took 6.5 ms, which limits one shard to 85 MiB/s of files. Two pages in flight need a replica that can repeat both.
+
+## Pages of a backup
+
+A backup had one page of 1 MiB in flight. At a load average of 90, its round trip took 6.5 ms, which limited one shard to 85 MiB/s of files.
+
+| Option | Verdict |
+|---|---|
+| Larger pages | The client's window cuts them to 2 ms of the link. |
+| Numbered pages, requested ahead | A page could hold the credit that its predecessor waits for, and a row that exceeds its credit needs a page of its own. |
+| **Three branches of one scan, which each take the next rows** | Chosen. The scan has no order, so no branch waits for another, and each repeats its own last page. |
+
+One node and a million rows, as a share of 125 MiB/s, alternately at a load average of 115-160: one page 40, 55 and 47%; three pages 63, 68 and 71%.
+In a second series, three pages had 57, 68 and 71%, and with 3 MiB of read-ahead instead of 1 MiB **67, 72 and 77%.**
+
+## Marks without a queue
+
+One failover of the shard of 25 million rows had grown a backlog of 13 s. The first guesses were the store's overwritten values, and pauses of the collector during the index scan.
+At the lowest CPU priority on a busy host, the backlog returned. The metrics then showed one or two admitted transactions, 10 commits a second, and a disk mark for most of them.
+
+Each miss of over 10 ms was a mark. Before the index exists, a miss takes up to three reads in a row, so a slow disk or starved cores exceed that with no queue at all, and no smaller window ends the marks.
+A miss now counts only if its event loop has more in flight than its share of 32, and at least 8.
+
+| 300 transfers a second from a cold start; one run each | p99 before | After |
+|---|---|---|
+| Reads of 6 ms | 63 s | 0.37 s |
+| Reads of 1 ms at the lowest priority, with a load average of 70-110 | 67 s | 0.11 s |
+| Reads of 1 ms, and 3,000 operations | 136 ms | 169 ms |
+| The same: seconds with a p99 over 100 ms after the failover | 6 | 4 |
+
+A constant 32 per loop would queue 43 ms in front of the log on such a disk with four loops. A measured base latency of misses would need no constant, but it varies with the state of the index.
+
+## Three failures of tests
+
+- `TestCompactionsContinueAfterARepair` failed on tmpfs, because a compaction reported damage only after 250 ms, and the test ended sooner. It now reports at once.
+- A simulated copy ended 0.55 s after the limit of the final checks, in a build that was not kept. The simulator's chunks have 2 KiB, and each takes one disk operation of up to 8 ms: 260 KB/s, measured.
+  A loop sends one copy at a time, so 2.6 MB exceed the limit. Real chunks have 1 MiB, and read ahead. That cause is probable only: in 1,266 runs with 8 ms, the longest copy took 4.2 s with its queue.
+- `TestDamageToAnyFileCostsAtMostOneShard` once found a shard damaged after its import. A scan from before the import is not the cause, since that test starts none for the shard.
+  Tens of thousands of further cases on busy cores passed, as did the race detector. The test now logs the cause.
 
 ## The requirements of large shards
 
@@ -70,11 +107,11 @@ All at 44578002 unless stated, on the busy host. [performance.md](../docs/perfor
 | Requirement | Evidence | Holds |
 |---|---|---|
 | 32 reads in flight; 1.3 reads per miss | `BenchmarkLargeShard` at 25 million rows, just before that commit: 70; 1.01 | Yes |
-| A cold shard at 300 txn/s, p99 100 ms | Three nodes: 40 ms just before that commit; 27 ms; and **148 ms** at a load average of 90 | Two of three runs |
-| After a failover, degraded for 2 s (a target) | One second with a p99 of 0.6 s in two runs. In the third, at that load average, a **backlog grew to 13 s;** its cause was not found. 5 s with 3,000 operations. | Two of three runs |
-| 2 bytes sent per missed byte | 1 after 6 MB of 500, and 1.04 after 360 MB of 4 GB | Yes |
-| 90% goodput during a copy | 99% and 311 MB, with a shorter baseline and a log of the pacer | Yes |
-| Copies at 60% of the disk | A million rows on six cores of their own, three runs: backup 76-78%, rebuild 88-92%, move 68-70%. On the shared cores, a backup reached **35-52%.** | With free cores |
+| A cold shard at 300 txn/s, p99 100 ms | Three nodes at 9c9a195e, with 5 million overwritten rows: 42 and 48 ms. Earlier: 27, 40 and **148 ms.** | Unless [the cores are starved](#marks-without-a-queue) |
+| After a failover, degraded for 2 s (a target) | One second with a p99 of 0.6 s; four with 3,000 operations | Without a limit on operations |
+| 2 bytes sent per missed byte | At 9c9a195e: 1 after 6 MB of 500, and 1.04 after 360 MB of 4 GB | Yes |
+| 90% goodput during a copy | At 9c9a195e: 99%, with 374 MB stored | Yes |
+| Copies at 60% of the disk | A million rows on six cores of their own, three runs: backup 76-78%, rebuild 88-92%, move 68-70%. On busy cores, a backup reaches [67-77%](#pages-of-a-backup). | Yes |
 | A cold scan of 100,000 rows/s; 1 KB of compaction per row | 172,000 in its first minute; 414 bytes, and 370 for overwrites | Yes |
 | One row cache | `TestBusyShardTakesTheWholeCacheButNotRowsThatAreRead` | Yes |
 | The retained log is bounded, and fills no disk | `TestRetainedLogEndsOnceACopyIsCheaper`, `TestLogsLeaveSpaceOnTheVolume` | Yes |
@@ -84,4 +121,4 @@ All at 44578002 unless stated, on the busy host. [performance.md](../docs/perfor
 | Known issues of value files | The three on space have passing tests. That of the third release's marker remains, because its bytes cannot be recognized. | All but that |
 | Data and backups of every release | The tests of formats 1, 2, 3, 5 and 6, and of three releases' backups. 100,000 rows of 0fdc673b had one checksum in its backup, after the upgrade, and after a restore. | Yes |
 | The manual sizes machines | [Sizing](../docs/sizing.md) | Yes |
-| Sustained on separate machines | See [that entry](data-beyond-memory-on-machines.md) | No |
+| Sustained on separate machines | See [that entry](data-beyond-memory-on-machines.md#the-hottest-row-not-the-disk) | At 40-52% of the disks' rate |

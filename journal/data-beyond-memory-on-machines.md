@@ -3,7 +3,9 @@
 **Question.** Do machines whose data is four times their memory sustain Zipf 0.99 transfers of 1 KB rows, through a reboot and a rebuild, at half of the rate that their disks' operations allow?
 On one machine the nodes share a page cache, and their disks are emulated.
 
-**Answer.** Through the reboot they nearly do. **During the rebuild they do not:** it takes all of the disks' bytes or operations, and transfers are late for about 50 s.
+**Answer.** [Eight machines of 8 cores](#the-hottest-row-not-the-disk) sustain 17,000 a second through both, which is 40 to 52% of what their disks allow. The earlier runs, which come first, failed.
+
+On four machines, the rebuild took all of the disks' bytes or operations, and transfers were late for about 50 s.
 
 **Method.** Four virtual machines of 4 cores, 40 shards x 3 replicas, TLS, at 895505ed. Each held 4.1 GB of rows at first and 5.7 GB at the end, in a memory cgroup of 1 GiB that includes its page cache.
 The hypervisor capped each disk at 3,000 operations and 125 MiB a second; reads and writes appear to be capped separately. The load was
@@ -53,3 +55,42 @@ One node was killed at 30 s and returned at 50 s with an empty page cache. Anoth
 Three other parts of the first run had 1.1-3.8% late in the last window. All transactions committed, and all final reads matched.
 In the third run, single nodes nearly stopped reading for 10 s while others reached their cap, and at the end two led 0 and 4 shards and the others 12 or 13.
 So leaders left nodes for some other load, and the disks of the rest could not take their misses. The nodes' logs were not kept, so that cause is inferred.
+
+## The hottest row, not the disk
+
+Two further runs kept all logs, and each node's metrics by second. The caps, the 1 GiB, the faults and the 40 parts are those above, at 17,000 a second for 190 s.
+Each part draws from its own fortieth of the table. An earlier run's final reads suggest that its parts drew about a sixth of their rows from beyond the table, and inserted them.
+
+| | 6ccbb66f | 31883ca5 |
+|---|---|---|
+| Servers; generators, in machines x cores | 8 x 4; 2 x 4 | 8 x 8; 3 x 8 |
+| Loaded rows; load before the run | 23 million; 40 s | 24 million; 90 s |
+| Rows per node at the start, in multiples of its memory | 3.8-5.1 | 5.1 |
+| Windows with over 1% late, besides the two exempt ones; the worst | **14 of 17; 4.5%** | **None;** 0.0% |
+| Parts that were sustained by themselves | 4 | 40 |
+| Transfer p99, by part | 0.15-41 s | 25-295 ms |
+| Ended: half; 90%; all. The last arrives at 190 s. | | 94; 171; 190.1 s, in one part |
+| Lock call p50, which is the client's round trip; the generators' lag, p99 | 16 ms; 33 ms | 4.6 ms; 2.4 ms |
+| Servers: idle; stolen | 17-31%; 1-7% | 34-55%; 2-18% |
+| Disk reads per transfer: before the faults; in the last 30 s | 0.56; 0.77 | 0.57; 0.73 |
+| So the share of the rate that the disks allow | 40%; 54% | **40%;** 52% |
+| The other nodes' reads in the rebuild, a second | 1,200-2,750 | 1,800-2,650 |
+| The rebuild took | 51 s | 69 s |
+| `verify` and the final read | Not run | Pass |
+
+The page cache answers 30% of the reads while the heap is small, and fewer once a failover has grown it. So half of the disks' rate lies between 16,400 and 21,000 a second.
+
+**The guesses above, uneven elections and an overshoot of relief, were wrong for the first of these runs.** No disk stayed at its cap for 5 s, and no node was avoided. Late parts stayed 6-7% late until the end,
+which is the share of the transfers that lock their hottest row first. Three local nodes without a disk limit showed the same once they had a round trip of 12 ms.
+
+A node cannot add to a document, so each transfer is a lock call and a commit, and holds its rows for the client's round trip. The hottest row gets 57 transfers a second, so it needs a hold under 17 ms.
+It was held for two round trips if another node led the call's first key, as after any move of a leader. And the tunnel took a third of the servers' four cores, while the generators were saturated.
+
+| Local, with 20 ms; one run of 40 s each | Late at 180 a second | p99 at 180; 210; 240 a second |
+|---|---|---|
+| A transaction begins at the leader of its first key | 6.4% | 2.2; 12.6; 18.7 s |
+| **At that of the call's most contended exclusive key** | 1.3% | 0.58; 1.5; 7.2 s |
+| And that key also becomes the primary, instead of the last contended one | 1.1% | 0.52; 1.2; 5.2 s |
+
+The third row needs state in each attempt, for a gain within the noise, and was dropped. Closed loops of `random-order`, `skewed` and `read-write` changed by -1 to +13% with the second.
+It raises the limit of such a row by about a fifth. **The second run on machines also had more cores, which cut the round trip to under a third, so most of its gain is probably theirs.**
