@@ -94,7 +94,7 @@ Six nodes of four cores ran 45,000 a second with a round trip of 7 ms and no inj
 A run of 170 s with the first version had one node killed, and two others with bursts of 50-68% steal time. Its windows had 0-1.4% late transfers, and chains and queues kept their limit.
 A third of the delayed transfers waited for their leader's own credit, a third had no mark, and 23% waited for their node's CPU.
 
-| Cause in the two worst windows | Evidence | Not built |
+| Cause in the two worst windows | Evidence | Proposed, and [replaced](#the-windows-had-collapsed) |
 |---|---|---|
 | A starved follower's lag stops some shards, whose commits then fill all slots of their loops | While it lagged by 1 s, two healthy nodes held 2,000 and 3,600 transfers at a load under 60% | Such commits give up their slots, and only first calls on those shards wait |
 | A starved leader's own windows shrink, which is no overload of its loops | It kept five leaders for 2 s at 55-63% steal time, and committed 200 a second | Count that delay as an overload while steal time is high |
@@ -128,3 +128,82 @@ Each column is one run on its own machines, with the [method of the earlier runs
 
 The twelve machines had less steal time than those of the 170 s above, so their gain is not all the code's. On the 24, the worst windows belonged to single generators: after the first window, three had one with 17 to 50% late, and two had none over 1%.
 Their own machines are the probable cause; those were not sampled.
+
+## The windows had collapsed
+
+The ten minutes on twelve machines had one late window. A follower had 50% steal time and 13% idle time. Its reported lag rose from 0.1 to 5.4 s and was back two seconds later.
+Two healthy leaders delayed 1,000-1,800 transfers for its *link*. A slow node cannot recover that fast, so the senders' windows had shrunk, and with them its lag budgets.
+The model showed no such mark, because its pauses were short. Real round trips also stay high for a while: 5-17 ms by machine, and 14-35 ms for the slowest tenth.
+
+A window takes such a delay for a queue. It shrinks in each round until it is full, and the delay does not fall. So the model now delays a slow machine's packets, by a mean of 22 ms at half the speed
+and of 65 ms at 55% steal time, and has three times the bytes. The second figure is a guess from commit latencies. The model then shows the same marks and lags, but far more often than the machines.
+
+| Mixed noise: four seeds of 20 s, or 296,000 transfers | Late transfers | Windows over 1%, of 8 | Moves |
+|---|---|---|---|
+| Before | 82,986 | 8 | 1,041 |
+| A window with spare credit tolerates 40 ms more at a link | 6,546 | 6 | 774 |
+| Steal time adds its share of 50 ms to the tolerated delay | 2,545 | 4 | 758 |
+| Both | 1,137 | 1 | 706 |
+| **Both, and a pause is no overload** (below) | 1,271 | 1, and one of 1.0% | 635 |
+
+Before, 54% of the delayed transfers in the trace waited for credit; afterwards none did. So neither of the two proposals above was built: commits that give up their slots, and a wait for credit as an overload.
+Both treat a consequence of the collapse. A follower whose disk really is slow still takes the slots of its leaders' loops until it is avoided.
+
+| Without a clear gain; three seeds of 15 s | Late transfers |
+|---|---|
+| Twice the reported wait for a core, and the 40 ms | 999 |
+| That, and a quarter of a starved follower's lag stays in flight | 848 |
+| That wait three times | 1,059 |
+| The 40 ms at disks too | 983 |
+| The chosen steal term, and the 40 ms only for a window of at most eight times its demand | 2,564 |
+
+**Machines with one event loop keep the old rules.** Their packets saturate the machine, so their delay is a queue. With the new rules, 24 such nodes with steal time violated P3 after a heal in 7 of 28 seeds, against 2 of 28.
+The 40 ms alone gave 4 of 12, and for windows of at least 4 KiB only, 2 of 12.
+
+## A garbage collection looked like an overload
+
+A node of the twelve collected every 13 s, with 0.4 core-seconds of work. Means of 532 collections:
+
+| One node, in one second | With the end of a collection | Over 3 s from any |
+|---|---|---|
+| Load | 0.70 | 0.62 |
+| Marks for its CPU | 114 | 5 |
+| Moves for relief | 1.26 | 0.06 |
+
+So collections caused about two thirds of the moves for relief, each of which a move for count followed. The backlog of a pause makes two checks late, like an overload, but the loop then runs *above* its usual rate.
+The detector now adds up the time of the usual rate that a late loop has missed, and waits until that exceeds 100 ms and still rises, or for five late checks.
+With steal time or spare nodes it acts as before.
+
+| Equal machines with collections, two seeds of 20 s | Moves |
+|---|---|
+| Before | 153 |
+| 100 or 150 ms, or five checks | 31 |
+| 100 ms, or eight checks | 18; but 848 late transfers under mixed noise instead of 579 |
+
+The model of the first table, whose loops are less busy, has 14, 1, 0 and 0 moves in four seeds, against 127 in all before. `TestSharedNoiseMovesNoLeader` is strict again.
+
+**Saturated loops are late in turns.** In a closed loop on three equal real nodes, whichever was late for a moment passed on about 30 leaders. A loop whose usual load is over 0.95 must now also have lost a quarter of its rate.
+
+| | Real even runs of 15-20 s with moves | Simulated slowness that moves, by seed |
+|---|---|---|
+| Without that condition | 2 of 9 | 81.0-82.6% in four, before the rule for pauses |
+| **With it** | 0 of 9 | 79.6-82.6% in six; mean 80.8% |
+| With a third of its rate | | 79.8% in one |
+| With it, and a refused relief is repeated after 0.2 s instead of 0.5 | 6 of 11, all six beside other work | 79.6-82.2%; mean 81.3% |
+| That, and the demand is multiplied by the load | | 79.7-82.4%; mean 80.4% |
+
+The real runs shared their host, and are too few to prove a difference. The moving slowness has no margin in the simulator.
+
+`scripts/measure-noisy-machines.sh` on three nodes of three cores shows no difference for all these changes. In three alternating pairs at 11,000 a second, the transfers' p99 was 186, 174 and 184 ms before,
+and 174, 181 and 175 ms afterwards, with the repetition after 0.2 s. Its stopped processes have neither steal time nor a lasting delay of their packets.
+
+## Chains, and what counts as a growing backlog
+
+After the kill, eleven machines did the work of twelve, with 5.3% steal time instead of 3.4%. Loops were 57% busy instead of 50%, a commit took 29 ms instead of 21, and a chain's member waited 7.8 s instead of 7.4.
+By Little's law its backlog was that much higher, and it had no trend: one generator had 16,000-17,900 open transactions before, and 15,200-19,600 afterwards, with 17,500 at the end.
+
+`bench` compared the last 10 s with the 10 s before the first minute ended. It reported 8,182-8,381 against 8,935-9,182 for chains, and up to 360 against 589 for rebookings, which is their noise.
+It now looks for a trend within each period between faults, and for a last window above all earlier ones. The old reports lack each stream's series, so they could not be judged again.
+
+A hop was not shortened. Its 1.5 round trips are the grant to the coordinator, the reply and the commit call, which an interactive client needs. Ticks [cost nothing](#the-queues-in-a-chains-hop).
+Sixteen staged members instead of eight would save 7% of the round trips, and double what one fault can end.

@@ -26,7 +26,9 @@
 // By reason:
 //
 //   - Relief. Condition: an event loop's input and new transactions wait for 20 ms, while most peers' loads are 20
-//     points lower. It sheds shards until its earlier rate would load it no more than them. Starts after: 0.2 s.
+//     points lower. It sheds shards until its earlier rate would load it no more than them. Starts after: 0.2 s with
+//     20% steal time or spare nodes. Otherwise once it is 0.1 s behind its earlier rate and still falling behind, or
+//     after 0.5 s, so that a pause moves nothing. A loop that was saturated before must have lost a quarter of its rate.
 //
 //   - Condition: its load is over 72%, and 12 points over the mean of its peers. The target stays under it. Starts
 //     after: 0.4 s to several seconds: the larger the excess, the sooner.

@@ -20,20 +20,20 @@ const (
 	overloadRoundCount = 4
 	// The loads of equal nodes in an even overload differ by less than minOverloadExcess.
 	minOverloadExcess = 0.2
-	// usualRateWeight averages over about 2 s, so that a rate still shows the demand when admission has lowered it.
-	usualRateWeight, recentRateWeight = 0.05, 0.5
-	// A rate that has just risen by maxRateRatio has probably done so on all nodes, whose reports do not show it yet.
-	maxRateRatio = 1.5
-	maxDemand    = 3
+	// usualWeight averages over about 2 s, so that a rate still shows the demand when admission has lowered it.
+	usualWeight, recentRateWeight = 0.05, 0.5
+	maxRateRatio, maxDemand       = 1.5, 3
+	// In an even overload, a loop's usual load is over saturatedLoad, and its demand stays under minSaturatedDemand.
+	saturatedLoad, minSaturatedDemand = 0.95, 1.35
 )
 
 // overloadDetector follows the delay and the message rate of one event loop.
 type overloadDetector struct {
 	// delaySum and messageCount cover the time since checkTime.
-	delaySum, checkTime   time.Duration
-	messageCount          int
-	usualRate, recentRate float64
-	lateCheckCount        int
+	delaySum, checkTime              time.Duration
+	messageCount                     int
+	usualRate, recentRate, usualLoad float64
+	lateCheckCount                   int
 	// backlog is the time of usualRate that the late checks have missed.
 	backlog, reliefEndTime time.Duration
 }
@@ -50,22 +50,31 @@ func (d *overloadDetector) removeShard(workShare float64, now time.Duration) {
 }
 
 // runCheck returns the demand on an overloaded loop, in multiples of what it serves, at most once in each reliefDuration.
-func (d *overloadDetector) runCheck(now, admissionDelay time.Duration, isUrgent bool) (demand float64, isOverloaded bool) {
-	rate := float64(d.messageCount) / max(now-d.checkTime, overloadCheckInterval/2).Seconds()
-	missedTime := time.Duration(float64(now-d.checkTime) * (d.usualRate - rate) / max(d.usualRate, 1))
+func (d *overloadDetector) runCheck(now, admissionDelay time.Duration, load float64, isUrgent bool) (demand float64, isOverloaded bool) {
+	elapsed := max(now-d.checkTime, overloadCheckInterval/2)
+	rate := float64(d.messageCount) / elapsed.Seconds()
+	missedTime := time.Duration(float64(elapsed) * (d.usualRate - rate) / max(d.usualRate, 1))
 	d.backlog = max(d.backlog+missedTime, 0)
-	d.usualRate += usualRateWeight * (rate - d.usualRate)
+	d.usualRate += usualWeight * (rate - d.usualRate)
 	d.recentRate += recentRateWeight * (rate - d.recentRate)
+	d.usualLoad += usualWeight * (load - d.usualLoad)
 	if d.lateCheckCount++; d.delaySum/time.Duration(max(d.messageCount, 1))+admissionDelay < overloadDelay {
 		d.lateCheckCount, d.backlog = 0, 0
 	}
 	d.delaySum, d.messageCount, d.checkTime = 0, 0, now
-	isPause := (missedTime <= 0 || d.backlog < maxPauseBacklog) && d.lateCheckCount < lastingCheckCount && !isUrgent
-	if d.lateCheckCount < overloadCheckCount || isPause || now < d.reliefEndTime || d.recentRate > maxRateRatio*d.usualRate {
-		return 0, false
+	demand = min(max(d.usualRate/max(d.recentRate, 1), 1), maxDemand)
+	switch {
+	case d.recentRate > maxRateRatio*d.usualRate: // It has probably risen on all nodes, whose reports do not show that yet.
+		d.usualLoad = load
+	case d.lateCheckCount < overloadCheckCount, now < d.reliefEndTime:
+	case load <= lightLoad: // It is only recovering from pauses.
+	case !isUrgent && d.lateCheckCount < lastingCheckCount && (missedTime <= 0 || d.backlog < maxPauseBacklog):
+	case !isUrgent && d.usualLoad >= saturatedLoad && demand < minSaturatedDemand: // Saturated loops are late in turns.
+	default:
+		d.reliefEndTime = now + reliefDuration
+		return demand, true
 	}
-	d.reliefEndTime = now + reliefDuration
-	return min(max(d.usualRate/max(d.recentRate, 1), 1), maxDemand), true
+	return 0, false
 }
 
 func (a *Agent) checkOverload() {
@@ -75,8 +84,7 @@ func (a *Agent) checkOverload() {
 	}
 	// On a small machine beside spare nodes, the backlog of a heal delays cycles at once.
 	isUrgent := context.CPUUsage.StolenShare >= starvedShare || len(a.options.Cluster.Nodes) > a.options.Cluster.ShardCount
-	// A loop with a light load is only recovering from pauses.
-	if demand, isOverloaded := a.overload.runCheck(context.Now(), admissionDelay, isUrgent); isOverloaded && a.load > lightLoad {
+	if demand, isOverloaded := a.overload.runCheck(context.Now(), admissionDelay, a.load, isUrgent); isOverloaded {
 		a.sendSample(loopSample{Load: demand, IsOverloaded: true})
 	}
 }

@@ -76,7 +76,7 @@ func TestDemandIsTheRateBeforeTheOverload(t *testing.T) {
 		for range messageCount {
 			detector.addMessage(delay, now)
 		}
-		return detector.runCheck(now, 0, false)
+		return detector.runCheck(now, 0, busyLoad, false)
 	}
 	for range 100 {
 		runCheck(1000, time.Millisecond)
@@ -92,4 +92,23 @@ func TestDemandIsTheRateBeforeTheOverload(t *testing.T) {
 	demand, isOverloaded := runCheck(400, 2*overloadDelay)
 	require.True(t, isOverloaded)
 	require.InDelta(t, 1.7, demand, 0.1)
+}
+
+func TestSaturatedLoopIsOverloadedOnlyIfItsRateFalls(t *testing.T) {
+	var detector overloadDetector
+	now := time.Duration(0)
+	isOverloadedAt := func(messageCount, checkCount int) (isOverloaded bool) {
+		for range checkCount {
+			now += overloadCheckInterval
+			for range messageCount {
+				detector.addMessage(2*overloadDelay, now)
+			}
+			_, isReported := detector.runCheck(now, 0, 1.1, false)
+			isOverloaded = isOverloaded || isReported
+		}
+		return isOverloaded
+	}
+	require.False(t, isOverloadedAt(1000, 100))
+	require.False(t, isOverloadedAt(800, 10))
+	require.True(t, isOverloadedAt(400, 3))
 }

@@ -82,7 +82,7 @@ func TestNodeOfHalfSpeedGetsFewerLeaders(t *testing.T) {
 	require.Greater(t, share, 0.9)
 }
 
-// Each change costs over a second at half the rate. Seeds give 81-83%, and real processes, with more shards to move, give more.
+// Each change costs over a second at half the rate. Seeds give 79.6-82.6%, and real processes, with more shards to move, give more.
 func TestLeadersAvoidASlownessThatMoves(t *testing.T) {
 	traffic := startBalancedCluster(t, "")
 	traffic.saturate()
