@@ -150,6 +150,7 @@ func (o *Operator) waitUntilHealthyAnd(ctx context.Context, check func(*View) er
 			o.updateStaleNodes(ctx, view),
 			view.checkNodesRun(activeNodes),
 			view.checkLeaders(),
+			view.checkNoSealedReplica(view.getDesiredAssignment()),
 			view.checkShards("have a replica that is down or recovering",
 				func(s *shardView) bool { return !containsAll(s.recoveredNodes, s.Voters) }),
 			view.checkShards(`have too few replicas; run "cluster rebalance"`,

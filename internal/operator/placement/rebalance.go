@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/edgechase/edgechase/internal/base/config"
 )
@@ -43,12 +44,28 @@ func (o *Operator) rebalanceOnto(ctx context.Context, nodes []config.Node) (*Vie
 		return nil, err
 	}
 	o.printPlan(view, planned)
-	isFinished := make([]bool, len(planned))
-	if _, err := o.pollCluster(ctx,
-		func(view *View) error { return o.advanceMoves(ctx, view, planned, isFinished) }); err != nil {
+	if err := o.runMoves(ctx, planned); err != nil {
 		return nil, err
 	}
 	return o.WaitUntilHealthy(ctx)
+}
+
+// runMoves returns once all shards are placed as planned. It fails if a target keeps a sealed replica for preconditionTimeout.
+// It does not fail earlier, because the contact with a recovered shard can end a seal.
+func (o *Operator) runMoves(ctx context.Context, planned Assignment) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	isFinished, unsealedTime := make([]bool, len(planned)), time.Now()
+	_, err := o.pollCluster(ctx, func(view *View) error {
+		sealErr := view.checkNoSealedReplica(planned)
+		if sealErr == nil {
+			unsealedTime = time.Now()
+		} else if time.Since(unsealedTime) > preconditionTimeout {
+			cancel(fmt.Errorf("the moves were stopped after %v with a sealed replica", preconditionTimeout))
+		}
+		return cmp.Or(sealErr, o.advanceMoves(ctx, view, planned, isFinished))
+	})
+	return err
 }
 
 // hasOtherReplicationFactor reports whether a node or a shard has another number of replicas than cluster.

@@ -34,6 +34,8 @@ type shardView struct {
 	recoveredNodes []model.NodeID
 	// usableNodes are those of recoveredNodes that report a usable replica.
 	usableNodes []model.NodeID
+	// sealedNodes have a sealed replica.
+	sealedNodes []model.NodeID
 }
 
 func fetchView(ctx context.Context, client *admin.Client) *View {
@@ -72,6 +74,9 @@ func (v *View) addReplicas(node *nodeView) {
 		}
 		if replica.IsUsable() {
 			shard.usableNodes = append(shard.usableNodes, node.ID)
+		}
+		if replica.IsSealed {
+			shard.sealedNodes = append(shard.sealedNodes, node.ID)
 		}
 		if replica.Role == replication.RoleLeader && replica.Term > shard.Term {
 			shard.ReplicaStatus = replica
@@ -162,6 +167,19 @@ func (v *View) checkLeaders() error {
 		}
 	}
 	return v.checkShards("have no leader", func(shard *shardView) bool { return shard.Leader == 0 })
+}
+
+// checkNoSealedReplica returns an error if assignment puts a shard on a node whose replica of it is sealed.
+func (v *View) checkNoSealedReplica(assignment Assignment) error {
+	for shard, nodes := range assignment {
+		for _, node := range v.shards[shard].sealedNodes {
+			if slices.Contains(nodes, node) {
+				return fmt.Errorf(`node %d has a sealed replica of shard %d, which cannot join that shard; `+
+					`run "edgechase recover --dry-run" for a plan that replaces it, or drain that node`, node, shard)
+			}
+		}
+	}
+	return nil
 }
 
 // isPlacedOn reports whether exactly the desired nodes are recovered voters.
