@@ -48,9 +48,9 @@ type fakeNode struct {
 	pingCount   atomic.Uint64
 	// backlogCount is the number of queued calls that the last ping has reported.
 	backlogCount atomic.Uint32
-	// resumes has the *pb.Resume of each resumed handle, and committedResume that of the last one that has committed.
-	resumes         sync.Map
-	committedResume atomic.Pointer[pb.Resume]
+	// resumes has the *pb.Resume of each resumed handle, and committedResumes those that have committed, by transaction ID.
+	resumes          sync.Map
+	committedResumes sync.Map
 
 	hasHadStream, isFirstStreamClosed atomic.Bool
 }
@@ -157,7 +157,7 @@ func (n *fakeNode) answerCall(call *pb.Call) *pb.Reply {
 	if call.Operation == pb.Operation_OPERATION_COMMIT {
 		reply.Outcome = pb.Outcome_OUTCOME_COMMITTED
 		if resume, isResumed := n.resumes.Load(call.Handle); isResumed {
-			n.committedResume.Store(resume.(*pb.Resume))
+			n.committedResumes.Store(resume.(*pb.Resume).TxnId, resume)
 		}
 	}
 	if call.Operation == pb.Operation_OPERATION_RESUME {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/edgechase/edgechase/api/edgechase/v1"
 	"github.com/edgechase/edgechase/client"
 )
 
@@ -42,7 +43,8 @@ func connectToOneOfTwo(t *testing.T) (store *client.Client, txn *client.Txn, act
 func requireCommitAfterResume(t *testing.T, txn *client.Txn, node *fakeNode) {
 	t.Helper()
 	require.NoError(t, txn.Commit(t.Context()))
-	resume := node.committedResume.Load()
+	stored, _ := node.committedResumes.Load(txn.ID())
+	resume, _ := stored.(*pb.Resume)
 	require.Equal(t, "grant", string(resume.GetState()))
 	require.Equal(t, txn.ID(), resume.GetTxnId())
 	require.EqualValues(t, 1, resume.GetGeneration())
