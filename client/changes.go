@@ -70,6 +70,11 @@ type ChangeBatch struct {
 // After the first batch it retries every failure of a node or shard, until ctx ends.
 func (c *Client) ReadChanges(ctx context.Context, options ChangeOptions) iter.Seq2[ChangeBatch, error] {
 	return func(yield func(ChangeBatch, error) bool) {
+		if _, _, err := parseTransactionCursor(options.Cursor); err == nil && strings.Contains(options.Cursor, cursorSeparator) {
+			err = fmt.Errorf("%w: cursor is that of whole transactions; pass it to ReadTransactions or to changes --transactions", ErrInvalidArgument)
+			yield(ChangeBatch{Cursor: options.Cursor}, err)
+			return
+		}
 		reader := changeReader{client: c, yield: yield, request: &pb.ReadChangesRequest{
 			Prefix: []byte(options.Prefix), Cursor: options.Cursor, IncludeRequestRecords: options.IncludeRequestRecords,
 		}}

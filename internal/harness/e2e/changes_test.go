@@ -418,12 +418,16 @@ func (f *fixture) startChangesCommand(t *testing.T, flags ...string) (readLine f
 func TestChangesCommandContinuesFromItsCursorFile(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 3)
-	flags := []string{"--prefix", "{1}", "--cursor-file", filepath.Join(t.TempDir(), "cursor")}
+	cursorPath := filepath.Join(t.TempDir(), "cursor")
+	flags := []string{"--prefix", "{1}", "--cursor-file", cursorPath}
 	f.commitOnce(t, client.Put("{1}earlier", nil))
 	readLine, interrupt := f.startChangesCommand(t, flags...)
 	f.commitOnce(t, client.Put("{4}other prefix", nil), client.Put("{1}\xff", []byte("\xfe")))
 	require.Equal(t, map[string]any{"key_base64": "ezF9/w==", "value_base64": "/g=="}, readLine())
 	interrupt()
+	savedCursor, err := os.ReadFile(cursorPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(cursorPath, append([]byte("\ufeff"), savedCursor...), 0o600)) // A Windows editor adds this byte order mark.
 	beginWriter(t, f.store, "uncommitted", "{1}row").Rollback(t.Context())
 	f.commitOnce(t, client.Delete("{1}earlier"))
 	f.commitOnce(t, client.Increment("{1}counter", -3))
@@ -431,6 +435,7 @@ func TestChangesCommandContinuesFromItsCursorFile(t *testing.T) {
 	require.Equal(t, map[string]any{"key": "{1}earlier", "deleted": true, "last_in_txn": true}, readLine())
 	require.Equal(t, map[string]any{"key": "{1}counter", "value": "-3", "delta": -3.0, "last_in_txn": true}, readLine())
 	interrupt()
+	f.requireCommand(t, 2, "cursor is that of whole transactions", append([]string{"changes"}, flags...)...)
 	f.requireCommand(t, 2, "--cursor is empty", "changes", "--cursor", "")
 	f.requireCommand(t, 2, "cursor is damaged", "changes", "--cursor", "x")
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/chzyer/readline"
@@ -154,6 +155,8 @@ func newExportCommand() *cobra.Command {
 			err = writeRows(command.OutOrStdout())
 		case statErr == nil && !existing.Mode().IsRegular():
 			err = usageError{fmt.Errorf("--output %q is not a regular file; redirect standard output instead", *path)}
+		case isInDirectory(*path, source.Directory):
+			err = usageError{fmt.Errorf("--output %q is in --input-dir, where it could replace a file of the backup; use another directory", *path)}
 		default:
 			err = backup.WriteFileAtomically(*path, writeRows)
 		}
@@ -164,6 +167,13 @@ func newExportCommand() *cobra.Command {
 		command.MarkFlagsMutuallyExclusive("config", name)
 	}
 	return command
+}
+
+// isInDirectory reports whether directory is the parent of path, under any name. It is false for an empty directory name.
+func isInDirectory(path, directory string) bool {
+	parentInfo, parentErr := os.Stat(filepath.Dir(path))
+	directoryInfo, directoryErr := os.Stat(directory)
+	return parentErr == nil && directoryErr == nil && os.SameFile(parentInfo, directoryInfo)
 }
 
 func newImportCommand() *cobra.Command {

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/base/textinput"
 	"github.com/edgechase/edgechase/internal/operator/backup"
 )
 
@@ -98,18 +99,26 @@ func (f *changesFlags) loadCursor(command *cobra.Command) error {
 	}
 	const maxCursorBytes = 256 << 10
 	switch info, err := os.Stat(f.cursorPath); {
-	case errors.Is(err, fs.ErrNotExist) && f.cursorPath != "":
+	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err != nil:
 		return fmt.Errorf("--cursor-file: %w", err)
 	case !info.Mode().IsRegular() || info.Size() > maxCursorBytes:
 		return fmt.Errorf("--cursor-file %q is not a regular file of at most %d bytes", f.cursorPath, maxCursorBytes)
 	}
-	content, err := os.ReadFile(f.cursorPath)
-	if f.options.Cursor = strings.TrimSpace(string(content)); err == nil && f.options.Cursor == "" {
+	file, err := os.Open(f.cursorPath)
+	if err != nil {
+		return fmt.Errorf("--cursor-file: %w", err)
+	}
+	defer file.Close()
+	lines := textinput.NewScanner(file, 2*maxCursorBytes)
+	for lines.Scan() {
+		f.options.Cursor += strings.TrimSpace(lines.Text())
+	}
+	if lines.Err() == nil && f.options.Cursor == "" {
 		return fmt.Errorf("--cursor-file %q is empty; delete it to start with the next commit", f.cursorPath)
 	}
-	return err
+	return lines.Err()
 }
 
 // cursorSaver keeps the last cursor in the file at path, unless that is empty.

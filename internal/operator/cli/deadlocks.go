@@ -30,6 +30,7 @@ func registerFilterFlags(command *cobra.Command, memberUsage string) *admin.Cert
 	filter, flags := &admin.CertificateFilter{End: explain.MaxTimestamp}, command.Flags()
 	flags.Func("since", "only from `TIME` on: RFC 3339, or a duration before now such as 15m", bindTimeFlag(&filter.Start))
 	flags.Func("until", "only before `TIME`", bindTimeFlag(&filter.End))
+	requireOrderedTimes(command, &filter.Start, &filter.End)
 	flags.Func("key", "only cycles through `KEY`, which may be a double-quoted Go string", func(text string) error {
 		filter.Key = []byte(explain.UnquoteText(text))
 		return requireNonEmpty(string(filter.Key))
@@ -64,6 +65,16 @@ func bindTimeFlag(target *model.Timestamp) func(text string) error {
 	return func(text string) (err error) {
 		*target, err = explain.ParseTime(text)
 		return err
+	}
+}
+
+// requireOrderedTimes makes command refuse a --since and an --until that select nothing.
+func requireOrderedTimes(command *cobra.Command, start, end *model.Timestamp) {
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if command.Flags().Changed("since") && command.Flags().Changed("until") && *end <= *start {
+			return usageError{errors.New("--until must be later than --since; a duration counts back from now, as in --since 2h --until 1h")}
+		}
+		return nil
 	}
 }
 

@@ -24,6 +24,7 @@ func newLocksTopCommand() *cobra.Command {
 	period, flags := admin.Period{End: explain.MaxTimestamp}, command.Flags()
 	flags.Func("since", "sum the waits that ended from `TIME` on, by class and key prefix: RFC 3339, or a duration before now such as 15m", bindTimeFlag(&period.Start))
 	flags.Func("until", "sum the waits that ended before `TIME`", bindTimeFlag(&period.End))
+	requireOrderedTimes(command, &period.Start, &period.End)
 	bindLimitedReport(command, func(ctx context.Context, client *admin.Client, limit int) commandReport {
 		if flags.Changed("since") || flags.Changed("until") {
 			return explain.SumPastWaits(ctx, client, period, limit)

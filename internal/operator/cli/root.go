@@ -53,7 +53,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	var isParsed atomic.Bool // An abandoned command still runs.
 	root := NewRootCommand()
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
-		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups(), validatePathFlags(command))
 		isParsed.Store(err == nil)
 		return err
 	}
@@ -71,6 +71,16 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 		return exitUsage
 	}
 	return exitFailure
+}
+
+// validatePathFlags refuses an empty path, as an unset shell variable gives. The error of a system call would not name the flag.
+func validatePathFlags(command *cobra.Command) error {
+	for _, name := range []string{"config", "cursor-file", "data-dir", "input", "input-dir", "output", "output-dir"} {
+		if flag := command.Flags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
+			return fmt.Errorf("--%s is empty; expected a path", name)
+		}
+	}
+	return nil
 }
 
 // newCommandGroup returns a command that requires one of subcommands.
