@@ -108,7 +108,7 @@ func (c *connection) newChannel(tlsConfig *tls.Config) (*grpc.ClientConn, error)
 		grpc.WithUnaryInterceptor(c.interceptSnapshotRead),
 		grpc.WithStaticStreamWindowSize(rpcbatch.StreamWindowBytes),
 		grpc.WithStaticConnWindowSize(rpcbatch.ConnectionWindowBytes),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rpcbatch.NewCodec()), grpc.MaxCallRecvMsgSize(model.MaxMessageBytes)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(observedCodec{rpcbatch.NewCodec(), &c.transfers}), grpc.MaxCallRecvMsgSize(model.MaxMessageBytes)),
 	)
 }
 

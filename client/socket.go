@@ -34,6 +34,7 @@ func (s *observedSocket) Read(buffer []byte) (int, error) {
 	}
 	byteCount, err := s.Conn.Read(buffer)
 	s.isEmpty = byteCount < len(buffer)
+	s.connection.transfers.addReceivedBytes(byteCount)
 	if s.connection.uncountedBytes.Add(int64(byteCount)) >= minProgressBytes && s.connection.isReady.Load() {
 		s.connection.uncountedBytes.Store(0)
 		s.connection.recordResponse()

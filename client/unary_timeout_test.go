@@ -22,3 +22,23 @@ func TestReadTimeoutExcludesOnlyTheTimeOfTransfers(t *testing.T) {
 		require.ErrorIs(t, context.Cause(ctx), context.DeadlineExceeded)
 	})
 }
+
+func TestOnlyALargeMessageCountsAsATransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transfers := new(transferClock)
+		receiveMessage := func(chunkCount int) {
+			for range chunkCount {
+				transfers.addReceivedBytes(minLargeMessageBytes / 4)
+				time.Sleep(time.Second)
+			}
+			transfers.finishMessage()
+		}
+		for range 100 {
+			receiveMessage(3)
+		}
+		require.Zero(t, transfers.getTotal())
+		receiveMessage(13)
+		receiveMessage(3)
+		require.Equal(t, 10*time.Second, transfers.getTotal())
+	})
+}

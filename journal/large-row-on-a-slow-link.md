@@ -12,11 +12,14 @@ The cost is that a read which its node never answers moves later while such tran
 
 **Tests.** `TestSnapshotReadsOfALargeRowFinishOnASlowLink`, `TestSnapshotReadWaitsBehindALargeRowOnASlowLink` and `TestReadTimeoutExcludesOnlyTheTimeOfTransfers`.
 
-## Open: a snapshot read behind a transaction's reply
+## A snapshot read behind a transaction's reply
 
-The replies of transactions do not extend that timeout, so a read behind a large one ends as `UNAVAILABLE`. gRPC reports no start of a message on a session's stream.
-Counting all received bytes instead would let steady traffic keep a read on a node that never answers it. No fix was attempted.
-`TestSnapshotReadWaitsBehindALargeReplyOfATransaction` is the expected failure.
+The replies of transactions did not extend that timeout, so a read behind a large one ended as `UNAVAILABLE`. gRPC reports no start of a message on a session's stream.
+Counting all received bytes instead would let steady traffic keep a read on a node that never answers it.
+
+**Fix.** The client's codec sees the end of every message. The time from 64 KiB without such an end until the next one counts as a transfer, so steady small messages extend nothing.
+
+**Tests.** `TestSnapshotReadWaitsBehindALargeReplyOfATransaction` and `TestOnlyALargeMessageCountsAsATransfer`.
 
 ## Open: the upload of a call counts as idle time
 

@@ -90,7 +90,7 @@ func TestSnapshotReadWaitsBehindALargeReplyOfATransaction(t *testing.T) {
 		_, err := txn.Get(t.Context(), "large")
 		return err
 	})
-	knownissue.ExpectIntermittentFailure(t, "A snapshot read times out behind a transaction's large reply", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
 
 // readBehindLargeRow returns the error of a snapshot read that begins while readLargeRow receives the row "large".
