@@ -125,6 +125,9 @@ Their locks then waited until the event loop had resolved **all** graphs, and up
 The three changes were not separated on real processes. In a simulation with a fifth of the CPU speed, the first two took the longest cycle from 3.1 to 2.8 s, and the third to 2.2 s.
 The run of 1.94 s was not traced. The aim of 1.2 s is met only by two runs; what remains is CPU time, with a flat profile, for 34 messages and five fences per victim.
 
+One large graph gains nothing. On 8 cores of the busy host, 10,000 on 1,000 took 1.1-1.2 s and 20,000 took 1.8-2.2 s, before and after. **60,000 may have become slower:**
+4.6 and 5.0 s before, 5.1 s without the bound of a second, and 5.6 and 5.8 s with it.
+
 | Dropped | Result with four clusters |
 |---|---|
 | A sweep repeats its requests in rounds, once no other is in flight | 1.33-1.39 s: within the noise |
