@@ -49,7 +49,7 @@ One node was emptied, all were killed, the earlier binary had to refuse a direct
 | A directory of `cluster up`, with its settings, event logs and a history | All | Equal, and `verify` passes |
 | One node; an added and a removed node; a forced quorum | 2 and 7 | Equal |
 | A node that is far behind, against the upgrade steps | 2 and 7 | Equal. Release 2 needs `recover --accept-data-loss` first. |
-| A node that was down while its replicas moved away | 2 and 7 | Equal. Its old copies stay sealed, so `status` fails and no replica can return to it, until `recover --accept-data-loss`. The manual now says so. |
+| A node that was down while its replicas moved away | 2 and 7 | Equal. Its old copies stay sealed, so `status` fails and no replica can return to it, until `recover --accept-data-loss`. A move to it now fails after 10 s, and names the node and that remedy. |
 
 ## Programs of the seventh release
 
@@ -66,4 +66,9 @@ The archive's binary follows the README's deadlock and serves the status page. T
 
 `demo` sizes its load by the number of cores, not by their idle time. Three at once, at a load average of 200, each exited with status 1 for 14-32 cycles beyond 2 s: the known issue of saturated hosts.
 
-A snapshot of 4,096 shards on one node takes about 2 s. After a load of large rows on the shared cores, it took from 3 s to over 40 s, in this release and in the seventh alike, and once over 90 s. That was not traced.
+A snapshot of 4,096 shards on one node takes about 2 s. After a load of large rows on the shared cores, it took from 3 s to over 40 s, in this release and in the seventh alike, and once over 90 s.
+
+The first guess was the scan, which reads four first pages at a time. Allowing 32 took an export from 1.1-1.2 s to 1.0-1.2 s, and beside eight busy loops on two cores from 3.4-3.8 s to 2.8-3.6 s. It was not kept.
+The export costs the node about 2 s of CPU time. With 7% of a core, six of six exports ended as `UNAVAILABLE`: four could not connect, and two were still opening the snapshot after 30 s.
+All shards must answer the probe within 1 s, and then hold at once for at most a quarter of `timers.coordinator`, so retries cannot help such a node. A longer hold would expire healthy coordinators.
+`TestSnapshotOfManyShardsOpensOnAStarvedNode` is the expected failure.
