@@ -114,3 +114,19 @@ Real processes on four cores of their own, at 200 transactions a second with row
 128 faults of `cut-link`, 300 ms apart on six nodes with five replicas, caused no election.
 A reported failover of 3,681 ms for `slow-link` was none: for a slow node, `chaos` reports the time until it leads nothing, and its shards serve meanwhile.
 A drop-tail link at an eighth of its traffic does pass some entries, and is not blocked. Its heartbeats are lost for seconds, and its leaders had moved only after 8.6 to 13 s; `TestTransactionsSurviveADropTailLinkFarBelowItsTraffic` is its expected failure.
+
+## Padding on narrow links
+
+During a black hole, every node has a blocked link, and so pads all its peers every 500 ms. On 16 nodes, a healthy one sends 600 to 685 KB/s. If that fills its link, its other links are late, and request more padding after the repair.
+`chaos --nodes 16 --shards 32 --faults black-hole --fault-duration 10s --workload uniform --param value_bytes=2000 --rate 100 --duration 30s` with `--link-mbit-s`, on a busy machine:
+
+| Mbit/s | Padding | Runs whose load ended | Their median latency |
+|---|---|---|---|
+| 3 | Every 500 ms | 0 of 3, within 75 s, 2 minutes and 4 minutes | |
+| 3 | Every 2 s, as before | 1 of 2 | 5.0 s |
+| 3 | With a backoff to 4 s on nodes with many working links, under 180 KB/s | 1 of 2 | 10.2 s |
+| 3 | None | 2 of 2 | 0.2 and 0.9 s |
+| 10 and 20 | Every 500 ms | 1 of 1 each, and `verify` passed | 0.6 and 0.1 s |
+
+The backoff was rejected. It did not prevent the collapse, and a false stall would have delayed the detection of a real black hole by up to 4 s on fast networks too.
+Without a fault, the same load at 3 Mbit/s passed, with ten links blocked falsely. One slow node of 12, at 2 Mbit/s, was left after at most 6.1 s with the interval of 500 ms, and 7.5 s with that of 2 s.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/edgechase/edgechase/internal/base/model"
 	"github.com/edgechase/edgechase/internal/engine/wire"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // laneCounter counts the frames from node 1, whose first byte is their lane.
@@ -217,6 +218,54 @@ func TestSparseBackbonePadsOnlyLinksWithHeartbeats(t *testing.T) {
 		time.Sleep(time.Second)
 		require.EqualValues(t, 1, (sender.GetStats().SentBytes-previousBytes)/paddingBytes)
 	})
+}
+
+// Node 1 of 16 has a lasting fault, which returns after a short repair. Only its link with node 2 has a large frame.
+func TestPaddingFindsAllLinksOfAFaultyNodeAndSparesThoseOfOthers(t *testing.T) {
+	const nodeCount, faultDuration = 16, 20 * time.Second
+	for name, fault := range map[string]smallFrameFault{
+		"from the node": {func(from, _ int) bool { return from == 1 }, 1, 2},
+		"to the node":   {func(_, to int) bool { return to == 1 }, 2, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var bytesPerSecond float64
+			synctest.Test(t, func(t *testing.T) {
+				c := startSimulatedCluster(t, nodeCount, nodeCount, 5*time.Second)
+				for _, node := range c.nodes {
+					for _, peer := range slices.DeleteFunc(slices.Clone(c.nodes), func(peer *simulatedNode) bool { return peer == node }) {
+						node.Send(peer.id, wire.LaneControl, paddingFrame)
+					}
+				}
+				sendMainFrames(c.nodes, 100*time.Millisecond)
+				time.Sleep(time.Second)
+				requireDetection := func() {
+					c.losesLargeWrites.Store(&fault.isLost)
+					c.nodes[fault.from-1].Send(fault.to, wire.LaneMain, paddingFrame)
+					c.nodes[fault.from-1].Flush()
+					time.Sleep(1700 * time.Millisecond)
+					blockedCount := 0
+					for _, node := range c.nodes {
+						blockedCount += len(node.GetStats().BlockedNodes)
+					}
+					require.Equal(t, nodeCount-1, blockedCount)
+				}
+				requireDetection()
+				healthy := c.nodes[nodeCount-1]
+				previousBytes := healthy.GetStats().SentBytes
+				time.Sleep(faultDuration)
+				bytesPerSecond = float64(healthy.GetStats().SentBytes-previousBytes) / faultDuration.Seconds()
+				for range 3 {
+					c.healAll()
+					time.Sleep(time.Second)
+					requireDetection()
+					time.Sleep(4 * time.Second)
+				}
+			})
+			knownissue.ExpectFailure(t, "A wrong MTU in a cluster whose links carry only a few Mbit/s", func(t require.TestingT) {
+				require.Less(t, bytesPerSecond, 1e6/8, "a healthy node sends over 1 Mbit/s")
+			})
+		})
+	}
 }
 
 // The padding that one direction causes must not end the detour of the other, or both would stall in turn.
