@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 var balancingLoad = flag.String("balancing-load", "", "further flags of `simulate load` for the tests of the balancer")
@@ -82,9 +84,9 @@ func TestNodeOfHalfSpeedGetsFewerLeaders(t *testing.T) {
 	require.Greater(t, share, 0.9)
 }
 
-// Each change costs over a second at half the rate. Seeds give 79.6-82.6%, and real processes, with more shards to move, give more.
-func TestLeadersAvoidASlownessThatMoves(t *testing.T) {
-	traffic := startBalancedCluster(t, "")
+// measureShareBesideAMovingSlowness halves the speed of another node every 10 s, and returns the share of the earlier commit rate that remains.
+func measureShareBesideAMovingSlowness(t *testing.T, arguments string) (share float64) {
+	traffic := startBalancedCluster(t, arguments)
 	traffic.saturate()
 	evenRate, start := traffic.measureCommitRate(8*time.Second), traffic.readUsage()
 	for _, slow := range traffic.nodes[:3] {
@@ -92,9 +94,20 @@ func TestLeadersAvoidASlownessThatMoves(t *testing.T) {
 		traffic.runFor(10 * time.Second)
 		slow.extraCPUPercent = 0
 	}
-	share := traffic.measureThroughput(start).CommitRate / evenRate
+	share = traffic.measureThroughput(start).CommitRate / evenRate
 	t.Logf("%.0f%% of %.0f/s, with %d moves", 100*share, evenRate, traffic.countBalancingMoves())
-	require.Greater(t, share, 0.8)
+	return share
+}
+
+// Each change costs over a second at half the rate. Seeds give 79.6-82.6%, and real processes, with more shards to move, give more.
+func TestLeadersAvoidASlownessThatMoves(t *testing.T) {
+	require.Greater(t, measureShareBesideAMovingSlowness(t, ""), 0.8)
+}
+
+func TestLeadersAvoidASlownessThatMovesWithAnotherSeed(t *testing.T) {
+	share := measureShareBesideAMovingSlowness(t, "--seed 4")
+	require.Greater(t, share, 0.78)
+	knownissue.ExpectIntermittentFailure(t, "Every 10 s, another node has half its speed", func(t require.TestingT) { require.Greater(t, share, 0.8) })
 }
 
 func TestHotShardStaysAndItsNeighborsLeave(t *testing.T) {
