@@ -84,6 +84,8 @@ mkdir -p "$directory"
 : >"$directory/faults.jsonl"
 start_cluster "$edgechase" "$directory" --nodes 5 --shards 24
 stop_cluster
+# These limits force checkpoints, cache misses, and feeds that read the retained log.
+sed -i 's/^  raft_log_mib:.*/  raft_log_mib: 16\n  row_cache_mib: 1/' "$config"
 if [[ " ${changes[*]} " == *" rebuild "* ]]; then
 	sed -i 's/^timers:$/&\n  demotion: 2s\n  rebuild: 4s/' "$config"
 fi

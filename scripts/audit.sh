@@ -14,10 +14,10 @@ set -euo pipefail
 
 edgechase=${EDGECHASE:-./edgechase} audit=${AUDIT:-./audit}
 directory=${1:?DIRECTORY is missing} seed=${2:?SEED is missing} seconds=${3:?SECONDS is missing}
-cluster_directory=$directory/cluster
+cluster_directory=$directory/cluster finish_seconds=${FINISH_SECONDS:-40}
 
 mkdir -p "$directory"
-"$edgechase" chaos --data-dir "$cluster_directory" --seed "$seed" --duration "$((seconds + ${FINISH_SECONDS:-40}))s" \
+"$edgechase" chaos --data-dir "$cluster_directory" --seed "$seed" --duration "$((seconds + finish_seconds))s" \
 	--shards 24 --rate 300 --json "${@:4}" >"$directory/chaos.json" 2>"$directory/chaos.log" &
 chaos_pid=$!
 trap 'kill "$chaos_pid" 2>/dev/null || true' EXIT
@@ -26,7 +26,8 @@ until [[ -e $cluster_directory/load.history ]]; do
 	sleep 0.1
 done
 
-"$audit" record --config "$cluster_directory/cluster.yaml" --duration "${seconds}s" --max-hold 8s --completion-timeout 1m --scale "${SCALE:-1}" "$directory/run.jsonl"
+"$audit" record --config "$cluster_directory/cluster.yaml" --duration "${seconds}s" --max-hold 8s --completion-timeout "${finish_seconds}s" \
+	--scale "${SCALE:-1}" "$directory/run.jsonl"
 exit_status=0
 wait "$chaos_pid" || exit_status=1
 "$audit" check --faults "$cluster_directory/faults.jsonl" "$directory/run.jsonl" >"$directory/audit.json" || exit_status=1

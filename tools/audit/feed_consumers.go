@@ -20,15 +20,24 @@ type consumer struct {
 	cursor   string
 	// maxRunTime and maxDowntime bound the time between restarts, and the pause at each.
 	maxRunTime, maxDowntime time.Duration
+	// resolvedTime is the highest that a batch has had.
+	resolvedTime int64
 	// endTime, once it is not 0, is the resolved time at which the consumer ends.
 	endTime atomic.Int64
 }
 
 // consumeFeed returns at c.endTime, or after an error. It calls onStart after storing a first cursor, unless c has one.
 func (r *recorder) consumeFeed(ctx context.Context, c *consumer, onStart func()) {
-	for isDone := false; !isDone; {
+	for isDone, maxRunTime := false, c.maxRunTime; !isDone; {
 		var err error
-		isDone, err = c.readUntilRestart(ctx, chooseOne(r.stores[:]...), onStart)
+		startResolvedTime := c.resolvedTime
+		isDone, err = c.readUntilRestart(ctx, chooseOne(r.stores[:]...), rand.N(maxRunTime), onStart)
+		// Whole transactions have a new cursor only once every shard has advanced, which can take longer than a run on a slow disk.
+		if c.resolvedTime == startResolvedTime {
+			maxRunTime = min(2*maxRunTime, time.Minute)
+		} else {
+			maxRunTime = c.maxRunTime
+		}
 		if ctx.Err() != nil || err != nil && c.cursor != "" && !client.IsRetryable(err) {
 			c.record.Error = errors.Join(err, ctx.Err()).Error()
 			return
@@ -39,9 +48,9 @@ func (r *recorder) consumeFeed(ctx context.Context, c *consumer, onStart func())
 	}
 }
 
-// readUntilRestart ends like a crash: it discards the batch that arrives after its run time.
-func (c *consumer) readUntilRestart(ctx context.Context, store *client.Client, onStart func()) (isDone bool, err error) {
-	restartTime, batchCount := time.Now().Add(rand.N(c.maxRunTime)), 0
+// readUntilRestart ends like a crash: it discards the batch that arrives after runTime.
+func (c *consumer) readUntilRestart(ctx context.Context, store *client.Client, runTime time.Duration, onStart func()) (isDone bool, err error) {
+	restartTime, batchCount := time.Now().Add(runTime), 0
 	for batch, err := range c.readBatches(ctx, store) {
 		if err != nil || batchCount > 1 && time.Now().After(restartTime) {
 			return false, err
@@ -52,7 +61,7 @@ func (c *consumer) readUntilRestart(ctx context.Context, store *client.Client, o
 		if c.cursor == "" {
 			onStart()
 		}
-		c.cursor = batch.Cursor
+		c.cursor, c.resolvedTime = batch.Cursor, max(c.resolvedTime, stored.ResolvedTime)
 		batchCount++
 		if endTime := c.endTime.Load(); endTime != 0 && stored.ResolvedTime >= endTime {
 			return true, nil

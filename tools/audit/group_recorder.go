@@ -39,12 +39,10 @@ func (r *recorder) recordGroups(ctx context.Context, scale int, end time.Time) {
 	for _, w := range groupWorkloads {
 		for range w.workerCount * scale {
 			workers.Go(func() {
-				for time.Now().Before(end) {
-					run := r.runGroup(ctx, w)
-					r.mutex.Lock()
-					runs = append(runs, run)
-					r.mutex.Unlock()
-				}
+				workerRuns := r.runGroups(ctx, w, end)
+				r.mutex.Lock()
+				defer r.mutex.Unlock()
+				runs = append(runs, workerRuns...)
 			})
 		}
 	}
@@ -68,14 +66,28 @@ func (r *recorder) recordGroups(ctx context.Context, scale int, end time.Time) {
 	}
 }
 
-// runGroup runs a few sequences of operations at once. Their number bounds the checker's search.
-func (r *recorder) runGroup(ctx context.Context, w groupWorkload) groupRun {
-	name := strconv.FormatInt(r.groupCount.Add(1), 10)
-	planner := newGroupPlanner(r.runID, name)
-	record := &scenario{Kind: w.kind, Group: &group{Name: name, CounterLimit: planner.counterLimit}}
-	if w.hasLargeRows {
-		r.addOperation(record.Group, r.runOperation(ctx, planner.planLargeRows))
+// runGroups returns the groups that it has run until end. Half of the rounds without a copy continue an earlier group, whose rows may be only on disk by then.
+func (r *recorder) runGroups(ctx context.Context, w groupWorkload, end time.Time) (runs []groupRun) {
+	for time.Now().Before(end) {
+		if len(runs) > 0 && !w.hasCopy && rand.N(2) == 0 {
+			r.runRound(ctx, w, chooseOne(runs...))
+			continue
+		}
+		name := strconv.FormatInt(r.groupCount.Add(1), 10)
+		planner := newGroupPlanner(r.runID, name)
+		run := groupRun{planner, &scenario{Kind: w.kind, Group: &group{Name: name, CounterLimit: planner.counterLimit}}}
+		if w.hasLargeRows {
+			r.addOperation(run.scenario.Group, r.runOperation(ctx, planner.planLargeRows))
+		}
+		r.runRound(ctx, w, run)
+		runs = append(runs, run)
 	}
+	return runs
+}
+
+// runRound runs a few sequences of operations at once. Their number bounds the checker's search.
+func (r *recorder) runRound(ctx context.Context, w groupWorkload, run groupRun) {
+	planner, record := run.planner, run.scenario
 	var workers, copier sync.WaitGroup
 	for range 2 + rand.N(8) {
 		workers.Go(func() {
@@ -96,7 +108,6 @@ func (r *recorder) runGroup(ctx context.Context, w groupWorkload) groupRun {
 		}
 	}
 	workers.Wait()
-	return groupRun{planner, record}
 }
 
 func (r *recorder) addOperation(g *group, o *operation) {
