@@ -12,6 +12,7 @@ Add each new entry under its subject. A test in `internal/harness/manualtest` fa
 - [Faults that need two features](feature-interactions.md)
 - [Independent check](independent-check.md)
 - [The check of the eighth release](final-check.md)
+- [The promises of the eighth release, and how each was checked](promise-check.md)
 - [Independent checks of overload](independent-overload-check.md)
 - [Review of the checks](check-review.md)
 - [Tests that were changed after they failed](changed-tests.md)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/edgechase/edgechase/client"
+	"github.com/edgechase/edgechase/internal/harness/knownissue"
 )
 
 // readFirstChanges returns the first batch with a change, of a stream of its own.
@@ -147,4 +148,32 @@ func TestChangedCursorOfTransactionsIsRefused(t *testing.T) {
 	}
 	_, err = readFirstBatch(cursor)
 	require.NoError(t, err)
+}
+
+func TestConsumerOfTransactionsCatchesUpInShortRuns(t *testing.T) {
+	t.Parallel()
+	const txnCount, batchesPerRun = 30, 12
+	f := startFixture(t, 2)
+	_, cursor := f.copySnapshot(t)
+	for range txnCount { // Each transaction fills a batch on shard 0. One page has all changes of shard 1.
+		f.commitOnce(t, client.Put("{0}large", make([]byte, client.MaxValueBytes)), client.Increment("{1}counter", 1))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	receivedCount := 0
+	for range txnCount {
+		batchCount := 0
+		for batch, err := range f.store.ReadTransactions(ctx, client.ChangeOptions{Cursor: cursor}) {
+			require.NoError(t, err)
+			cursor, receivedCount = batch.Cursor, receivedCount+len(batch.Transactions)
+			if batchCount++; batchCount == batchesPerRun || receivedCount >= txnCount {
+				break
+			}
+		}
+	}
+	require.Positive(t, receivedCount)
+	require.LessOrEqual(t, receivedCount, txnCount)
+	knownissue.ExpectIntermittentFailure(t, "A consumer of whole transactions restarts while it catches up", func(t require.TestingT) {
+		require.Equal(t, txnCount, receivedCount)
+	})
 }
