@@ -374,6 +374,7 @@ Add each new entry under its subject. A test in `internal/harness/manualtest` fa
 - [The work of a commit, and what removing it gains](work-per-commit.md)
 - [A busy node runs on common ticks](node-ticks.md)
 - [The passes over a value's bytes](value-passes.md)
+- [Five regressions against 0fdc673b, and the final cost of a commit](regressions-of-the-commit-path.md)
 - [CPU per Raft entry, and failover time](raft-cost.md)
 
 ## Measurements

@@ -48,7 +48,7 @@ Small rows, on an undisturbed host. The interval rose from 0 to 2 ms between a m
 | A closed loop of 300 clients: commits a second; utilization | 38,000; 44% | 36,800; 44% |
 | Of 1,500 clients | 92,500; 61% | **76,600;** 49% |
 
-A closed loop turns latency into a lower rate, and the short intervals at which it settles save nothing. So the interval now rises between 55% and 65%; these loads were not measured again.
+A closed loop turns latency into a lower rate, and the short intervals at which it settles save nothing. So the thresholds were raised to 55% and 65%, and [later](regressions-of-the-commit-path.md#ticks-on-a-node-with-spare-cpu-time) to 65% and 80%.
 A hot row whose holders have their coordinator on another node passes on once in about three ticks.
 
 **Wrong guess: iterations are the cost.** A quarter of the iterations saved 4% on three nodes, as long as urgent frames and syncs stayed as they were. Packets and syncs are what costs.
