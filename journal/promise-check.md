@@ -60,7 +60,7 @@ Both came from the new checks, and the documents were right. `ConditionError.Row
 | Promise | Checked by |
 |---|---|
 | P1: a victim was in a real cycle | Audit, for rows and prefixes. For cycles with increments, only that each member names its row. Verify. |
-| P2: the shards' records show each wait | Verify |
+| P2: the shards' records show each wait | Verify, and [once](#single-checks) by `deadlocks check` |
 | P3: a cycle is broken within 2 s, also after a heal | Audit, outside faults, for rows and prefixes. Verify, also for increments and beside unrelated faults. |
 | P4: one victim for a cycle, never a queued one | Audit, verify |
 | P5: acknowledged commits last, and are atomic and strictly serializable | Audit, with one empty or old disk of three and two empty ones of five. Power loss was not checked: a killed process keeps its unsynced writes. |
@@ -83,7 +83,8 @@ Both came from the new checks, and the documents were right. `ConditionError.Row
 | `RunTransaction` commits at most one attempt | Audit |
 | An increment keeps its own bounds, fails only if an `Add` would, and applies once | Audit |
 | Increments do not wait for each other. No waiter starves. Readers pass a blocked writer. | Not checked |
-| A call returns within 300 ms of its limit if its node or shard is silent. No-wait conflicts only with an open holder. | Not checked |
+| A call returns about 300 ms after its limit if its node or shard is silent | [Once](#single-checks) |
+| No-wait conflicts only with an open holder | Not checked |
 | The size limits; `IdleTimeout`; retry budgets and backoff; retention of outcomes; an operator's cancel; a killed client's locks; `AsyncTxn` | Not checked |
 
 ### Scans, idempotent calls and snapshots
@@ -121,7 +122,8 @@ Both came from the new checks, and the documents were right. `ConditionError.Row
 | Five replicas serve without two nodes. Three serve after a restart beside a demoted one. | `chaos`, which fails otherwise |
 | A cut link causes no election, and ends no transaction | `chaos` and audit, in runs without overlap |
 | A stalled or full disk, a wrong MTU and a slow node lose nothing | Audit, verify |
-| Failover times; which transactions survive a fault; zones; wrong clocks; lost data and histories; `recover` | Not checked |
+| The failover times after a crash and a pause | [Once](#single-checks), by `chaos` |
+| The other failover times; which transactions survive a fault; zones; wrong clocks; lost data and histories; `recover` | Not checked |
 | Goodput in an overload; classes; memory and disk bounds; balancing; the scrub; the detector's message bound | Not checked |
 | Backups, archives, exports and restores; upgrades; adding and removing nodes; the node list | Not checked |
 | Roles, renewal and revocation; `status`, health checks, metrics, alerts and the status page; the shell | Not checked |
@@ -129,10 +131,37 @@ Both came from the new checks, and the documents were right. `ConditionError.Row
 
 ## Runs
 
+### The last check
+
+These ran once on 951c8b2b, each on four dedicated cores with its data in memory-backed files. **The audit and `verify` passed all eight.** Each sends the audit's load for 85 s (the last two: 100 s), and its faults continue through the final reads.
+The first six are `scripts/audit.sh DIRECTORY SEED 85` with the flags of `chaos`, and the others `scripts/audit-maintenance.sh`. In the table's order, the seeds are 91641, 91642, 91643, 91647, 91645, 91646, 91644 and 91648.
+
+| Replicas, nodes, shards | Faults or changes | Transactions | Victims | Ended by a fault | Longest cycle outside faults |
+|---|---|---|---|---|---|
+| 3, 3, 6, with round trips of 6 ms | 54: kills of one node and of all, pauses, partitions, stops, and empty, old, corrupt and stalled disks | 40,133 | 2,052 | 790 | 1,023 ms |
+| 3, 5, 24 | 45 that overlap: kills, pauses, three kinds of partition, cut links, stops, and empty and old disks | 57,160 | 2,112 | 8 | 574 ms |
+| 3, 4, 24 | 11 long ones: a restart with an old disk beside a demoted node, stalled and full disks, a wrong MTU, partitions and a pause | 87,557 | 2,978 | 210 | 1,067 ms |
+| 3, 5, 400 | 15, about 6 s apart: kills, pauses, partitions, cut links, a stop, and empty and old disks | 77,335 | 2,782 | 1 | 410 ms |
+| 5, 5, 24, with round trips of 4 ms | 53: kills of one node and of two, restarts beside a dead one, pauses, partitions, stops, two empty disks, and old and stalled ones | 39,358 | 1,953 | 105 | 632 ms |
+| 5, 6, 24 | 42 that overlap: kills of one node and of two, pauses, three kinds of partition, and empty and old disks | 52,358 | 1,992 | 187 | 592 ms |
+| 3 and 5, 5, 24 | No fault: 8 restarts, 11 drains, and 9 changes to five replicas and back | 191,271 | 5,308 | 0 | 109 ms |
+| The same | 11 kills of 2 to 7 s with demotions and rebuilds, 4 drains, and 4 such changes | 173,072 | 5,107 | 1 | 53 ms |
+
+Together they checked 312,000 increments, 115,000 scans and 42,000 skip-locked ones, 30,000 scans of snapshots, 66,000 repeated results, and 817,000 changes in 724 feeds with 3,364 starts.
+4,457 operations of groups were open at the start of a fault.
+
+### Single checks
+
+| Promise | Commit | Result |
+|---|---|---|
+| Certificates survive, and prove their cycles (P2) | 3b2e4aba | After 52 pauses, partitions, and empty and old disks, and a restart of all nodes, all 2,910 certificates that the audit had received were listed, and passed `deadlocks check`. |
+| A call returns about 300 ms after its limit | 3b2e4aba | In that run, 777 of 781 calls with a lock timeout or no-wait did. The others took 331 to 480 ms, on four busy cores; two of them met a fault. The cause was not traced. |
+| Failover within 0.45 s of a crash, and 0.7 s of a pause | 951c8b2b | 404-434 ms in 8 crashes, and 617-658 ms in 7 pauses, of a node that led shards. In the runs with partitions, whose nodes connect through proxies, crashes took up to 0.9 s. |
+
 ### While the tool was written
 
-These ran on commits from 7b8815ce to 587c8ecb, on a machine with a load average of 60 to 140 on 32 cores. Each injected faults or changes for 85 to 170 s. They had 3 to 6 nodes and 4 to 400 shards.
-Some added round trips of 4 to 8 ms, slow nodes, poisoned buffers, or Go's race detector in the nodes or in the client.
+These 25 ran on commits up to 3b2e4aba, on a machine with a load average of 60 to 140 on 32 cores. Each injected faults or changes for up to 170 s. They had 3 to 6 nodes and 3 to 400 shards.
+Some added round trips of 4 to 10 ms, slow nodes, poisoned buffers, or Go's race detector in the nodes or in the client.
 
 None had a wrong answer, and `verify` passed all. One, at four times the load on disks of 12 MiB/s, found the feed's bug above, and therefore did not finish its final reads.
 It also reported two late cycles, both just after a node's restart. One had been broken in 27 ms, but its victim, which had just moved to another node, got the reply after 4.6 s; commits took as long then, and the cause was not traced.
