@@ -43,3 +43,8 @@ The 400 machines carried the rate, but did not sustain it. In the last run, 2.4 
 The release had 2 P3 and 6 P9 violations on 400 servers at 120,000 a second, in another run on other machines.
 
 **The margin is small.** A cycle took 1.7 of its 2 s, and 1,000 *simulated* nodes with harsher steal times have [late cycles after the heal](starved-machines.md).
+
+## The full load on 500 machines
+
+**Question.** 1,000 machines were refused twice more. Does the largest available cluster keep every promise with the full 400 shards and 120,000 a second?
+The rehearsals had less load, and lacked the later changes to leases, padding, the detector's sweeps and handovers for steal time, none of which has run on more than 20 machines.
