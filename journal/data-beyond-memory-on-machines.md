@@ -94,3 +94,22 @@ It was held for two round trips if another node led the call's first key, as aft
 
 The third row needs state in each attempt, for a gain within the noise, and was dropped. Closed loops of `random-order`, `skewed` and `read-write` changed by -1 to +13% with the second.
 It raises the limit of such a row by about a fifth. **The second run on machines also had more cores, which cut the round trip to under a third, so most of its gain is probably theirs.**
+
+## Two higher rates
+
+**Question.** 17,000 a second was only 40% of the disks' rate before the faults. Is a rate sustained that is over half of it?
+
+**Answer.** 18,500 a second is, and takes over half from the first fault on. 21,500 is not. Each is one run at 951c8b2b, on eight other machines of 8 cores, with the faults above. The higher rate ran first.
+
+| Offered, a second | 18,500 | 21,500 |
+|---|---|---|
+| Windows with over 1% late, besides the two exempt ones; the worst | None; 0.4% | **15 of 17; 40%** |
+| Parts that were sustained by themselves | 31 of 40. The others had one window with 1.3-4.5% late. | None |
+| Share of the rate that the disks allow: before the faults; in the last 30 s | **45%;** 57% | 69%; 82% |
+| Share of the eight disks' reads in use, with those of the copy: from the first fault on; mean of the run | 51-76%; 57% | 66-91%; 76% |
+| Lock call p50 | 4.5 ms | 13.3 ms |
+| The rebuild took | 55 s | 85 s |
+| `verify` and the final read | Pass | Pass |
+
+In the second column, two machines had 44-60% steal time in the first 20 s, and others did later. Their leaders left, as they should for CPU time, and the five or six remaining disks were then at their cap.
+So that run does not tell whether even machines would sustain its rate.

@@ -207,3 +207,25 @@ It now looks for a trend within each period between faults, and for a last windo
 
 A hop was not shortened. Its 1.5 round trips are the grant to the coordinator, the reply and the commit call, which an interactive client needs. Ticks [cost nothing](#the-queues-in-a-chains-hop).
 Sixteen staged members instead of eight would save 7% of the round trips, and double what one fault can end.
+
+## Twelve machines after those changes
+
+One run at 9c9a195e, like the one [above](#twelve-and-24-machines), but with eight generators. **It is not sustained either, and is worse,** on worse hosts. All 72,014,362 transactions committed, the final read matched, and `verify` passes with nothing unverified.
+
+| | 12 x 8, 120,000 a second, one node killed at 330 s |
+|---|---|
+| Ended, for one generator: half; 90%; all. The last arrives at 600 s. | 301; 541; 603 s |
+| Windows with over 1% of late transfers; the worst | **8 of 60;** 7.1%. Without two generators with 23 and 37% steal time, 5 of 60. |
+| Transfer, for the six other generators: p50; p99 | 0.06; 0.30 s |
+| Chain, likewise: p50; p99; late windows | 8.0; 13.4-13.6 s; **3 or 4** |
+| Growing backlogs, by the new rule | None |
+| Commit call, likewise: p50; p99 | 29; 140 ms |
+| Cycles of 2-6 members that no fault affected: p50; p99; longest | 30; 124; 1,449 ms |
+| Median server until the 90%: computing; kernel; disk; idle; stolen | 39; 29; 2; 26; 4% |
+| Per commit: process CPU; written | 373 µs; 7.7 KB |
+| Leader moves, a second | 6.3 |
+| Why the last were last | Chains, and holders that sleep |
+
+Three of those five windows followed 496 s, when a second machine's steal time rose from 2 to 63-71%. It still had that at the end. Its leaders left within 2 s, and its lag then reached minutes.
+The other ten machines had 11 to 30% idle time, and led 17 to 71 shards each, by their speed. In the window from 380 s, one node's lag rose to 5 s without steal time; that was not traced.
+So the changes' gain on machines is not shown.

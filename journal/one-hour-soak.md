@@ -238,3 +238,14 @@ Nothing is unverified, and the final read of 3,969,323 rows is correct. Faults e
 A node had up to 2.1 GiB of memory, and the run left 13 GB of files. The margin is 0.3 s, and the starved node above still fails at a higher load, so another run can fail.
 
 An earlier short run: Two minutes of those rows at df9a737 with `FAULTS=kill,slow-nodes`, seeds 9501 to 9504, beside other work. Three pass. In 9502 a leader with a starved CPU lost its lock table 0.9 s after a kill, which **violated P9** once. No cycle was late.
+
+## The hours of the eighth release
+
+Seed 8765, 1 KB rows and slow nodes, on 8 cores of their own. Builds and tests saturated the other 24, and shared the disk.
+
+| | 6873e464 |
+|---|---|
+| Result | Passes, with nothing unverified |
+| Faults; commits | 260; 15,724,014 |
+| Cycles; those that no fault affected: p99; longest | 495,977; 247; 1,506 ms |
+| `OVERLOADED` | 1,272 |

@@ -4,7 +4,8 @@
 The balancer, admission credits, lag avoidance and demotion have run on at most 24 machines. One machine has neither the cores, nor slow first packets, nor steal time.
 Smaller rehearsals with the same load per shard come first.
 
-**Answer so far.** All three rehearsals pass `verify`, with the final read and nothing unverified. **1,000 machines have not run:** no cluster of more than 500 was available.
+**Answer.** **1,000 machines have not run:** no cluster of more than 500 was available. Three rehearsals with less load pass `verify`, with the final read and nothing unverified.
+[The full load on 500 machines](#the-full-load-on-500-machines) does not: five cycles after the heal took up to 2.35 s, and one no-wait call ended as `UNAVAILABLE`.
 
 ## Method
 
@@ -48,3 +49,54 @@ The release had 2 P3 and 6 P9 violations on 400 servers at 120,000 a second, in 
 
 **Question.** 1,000 machines were refused twice more. Does the largest available cluster keep every promise with the full 400 shards and 120,000 a second?
 The rehearsals had less load, and lacked the later changes to leases, padding, the detector's sweeps and handovers for steal time, none of which has run on more than 20 machines.
+
+**Answer.** No. **`verify` reports five violations of P3 and one of P9,** and nothing unverified. No data was lost or wrong. It is one run, at 662039bb, with the method above.
+
+| | 449 servers, 50 generators and the verifier |
+|---|---|
+| Power loss; partition | 10 machines at 21 s; from 46 to 59 s, with the 5 to 6 s that it and its heal took to spread |
+| Limit: the last arrival | 95 s |
+| First generator: half ended; 90%; all | 49; 87; 113 s |
+| Generators ended: half; 90%; last | 109; 113; 116 s |
+| Committed | All 11,424,407. The final read of 8,528,614 rows matched. |
+| Thousands of commits a second: before the partition; in it; after it | 106-129 from the second second; 9-55; 36-128 for 6 s, then up to 217 |
+| Late transfers before the partition, in the three windows that are not exempt | 3.7-5.4% |
+| Commit call of the first generator: p50; p99 | 53; 279 ms |
+| Cycles of 2-6 members that no fault affected: p50; p99; longest | 16; 142; **2,352 ms.** From 64 s on, the longest cycle took 596 ms. |
+| Median server before the partition: computing; kernel; disk; idle; stolen | 19; 44; 3; 26; 7% |
+| Servers with over half of their time stolen, in three intervals | 12 to 18 |
+| Per commit: process CPU; written; peer writes | 2,016 µs; 23.6 KB; 10.0 |
+| Elections; planned moves of leaders | 106; 740 |
+| Why the last were last | The partition's backlog of rebookings, which locks limit, and generators with much steal time |
+
+### The violations
+
+All five late cycles closed within 0.35 s, 2.0 to 2.3 s after the heal, and all had locks on shards 34, 65 and 311. Their leaders had 7 to 33% steal time, and at most 21% idle time.
+**So this is not the case of over half of the time stolen.** The heal's backlog saturated machines that had a quarter of their time to spare.
+
+| Members | Lifetime, s | Longest phase |
+|---|---|---|
+| 2 | 2.352 | Release |
+| 41 | 2.287 | Decision |
+| 2 | 2.198 | Detection |
+| 6 | 2.116 | Decision |
+| 2 | 2.003 | Release |
+
+The three cycles of two members have the same trace. This is the first:
+
+| Second | Event |
+|---|---|
+| -0.3 | Shard 65 moves from node 66, which has no idle time, to node 215. |
+| 0 | The cycle closes there. |
+| 0.4, 0.7, 1.0 | Node 215 starts three attempts, and the first two expire. |
+| 1.3 | Shard 311's leader records the pins of all three at once, so their requests had waited on the way for up to 0.9 s. That may be the tunnel's delay of first packets between two machines. |
+| 1.4 | The victim is aborted, and shard 311 releases its lock. |
+| 2.1 | The loop of shard 34's leader, node 333, has had no idle time for 5 s, and is 651 ms late. It has not released its lock. |
+| 2.2 | That node is avoided, and hands the shard over. |
+| 2.35 | The new leader releases the lock, and the fences are lifted. |
+
+Node 333 had 21 to 27% steal time, below the 40% at which a leader [moves before it has a queue](starved-machines.md#moving-before-the-queue). Its loop had first been over 100 ms late 5.5 s before it was avoided.
+Not built: admitting less during the first seconds after a heal, and moving a leader whose machine has no idle time.
+
+**The P9** was a no-wait transaction of the final read, 60 s after the heal. It ended 359 ms after its first grants. Its node was 85% idle, and its generator's machine had 29% steal time and 5% idle time.
+The time fits the client's limit for a silent node, so a ping probably waited in that machine's tunnel, which the client cannot tell from a paused node. We did not keep the record of its last call, so that is not proven.
