@@ -3,6 +3,18 @@
 **Question.** Do the reproductions of all earlier bugs still pass, does this release open what every earlier one wrote, and does it work outside its checkout?
 The check was independent of the code's authors, and ran on commit 26207493. It shared its machine with other work, at a load average of 120-200 on 32 cores.
 
+## After the last fixes
+
+The reproductions and the checks of releases below ran again on e3afc75d, which has the final code of the product. So did the [check of the promises](promise-check.md#the-last-check), on 951c8b2b.
+
+| Check | Result |
+|---|---|
+| 99 cases of the reproductions | 95 pass, three are the known issues below, and one is the next row. |
+| A backlog and a paused client | No violation in five runs. **One, on shared cores, admitted 21,082 transactions during the pause, where the script allows 20,000.** The four on dedicated cores admitted 7,889 to 8,533. It was not traced, and has no test. |
+| Uneven machines, three runs on idle cores | 92, 82 and **78%** of the even rate, where 80% is required. It is a known issue. |
+| 43 cases of earlier releases, the demo and the installed binary | All pass |
+| The README's test command, on a clean clone of 662039bb and two cores | Passes in 32 minutes. Its largest process took 4.2 GB. |
+
 ## The reproduction scripts
 
 77 scripts each reproduce one bug on real processes. With their variants, 76 of them make 99 cases. The last one, for uneven machines, needs 16 idle cores and did not run here.

@@ -84,6 +84,20 @@ Goodput was equal in all simulated cases. No option was kept. Without the quarte
 Short pieces without an exception would, by arithmetic, starve the checkpoints of a disk whose requests all take over 35 ms, and an exception removes the gain.
 A fix must tell a disk that lacks bandwidth from one that is late whatever it writes. The quarter in flight is the place to start.
 
+### With crashes
+
+`chaos --faults kill --fault-interval 25s` with that load for 70 s, in three alternating runs on 32 cores, with one or two kills each. `verify` passes all six.
+This version's cap also charges reads, and that of 0fdc673b does not, so the commits are not comparable.
+
+| | 0fdc673b | 40345950 |
+|---|---|---|
+| Cycles that no fault affected: p50; p99, ms | 23-44; 190-279 | 66-85; 428-742 |
+| The longest of them, ms | 616, 406, 521 | **1,645, 1,199, 1,384** |
+| Attempts that ended as `LOCK_LOST` | 123, 48, 30 | **639, 2,678, 154** |
+| Thousands of commits | 446-455 | 375-393 |
+
+The additional lost locks were not traced.
+
 ## The final comparison
 
 462c4770, three runs each. `verify` passes all rows but the second. The last two rows are one run on 2 million rows, which it overwrites about three times.
