@@ -243,9 +243,11 @@ An earlier short run: Two minutes of those rows at df9a737 with `FAULTS=kill,slo
 
 Seed 8765, 1 KB rows and slow nodes, on 8 cores of their own. Builds and tests saturated the other 24, and shared the disk.
 
-| | 6873e464 |
-|---|---|
-| Result | Passes, with nothing unverified |
-| Faults; commits | 260; 15,724,014 |
-| Cycles; those that no fault affected: p99; longest | 495,977; 247; 1,506 ms |
-| `OVERLOADED` | 1,272 |
+| | 6873e464 | 469f5afe, which has the release's code |
+|---|---|---|
+| Result | Passes, with nothing unverified | The same |
+| Faults; commits | 260; 15,724,014 | 260; 15,710,258 |
+| Cycles; those that no fault affected: p99; longest | 495,977; 247; 1,506 ms | 498,859; 419; 1,562 ms |
+| `OVERLOADED`; `UNAVAILABLE` | 1,272; 0 | 4,502; 3,298, all explained by faults |
+
+Each ran once. The second has a higher p99 and more refusals; whether the code or the shared disk caused that is not known.
